@@ -19,6 +19,9 @@ export interface AccountHost extends Pick<ConnectionUser, "getHandover" | "repor
 }
 
 export class Account {
+  /** The micro-credits of the tokens that earlier pages left, and that the ledger has refused permanently. */
+  earlierLoss = 0;
+
   readonly #host: AccountHost;
   readonly #options: Options;
   readonly #connectionUser: ConnectionUser;
@@ -41,6 +44,11 @@ export class Account {
     this.#connectionUser = {
       getHandover: () => host.getHandover(),
       handleReturn: () => this.#refreshEntitlement(),
+      handleRedemption: (lost) => {
+        this.earlierLoss += lost;
+        // No reply on this connection has the new balance.
+        if (this.#session) this.getBalance().catch(() => undefined);
+      },
       reportError: (error) => host.reportError(error),
       reportStatus: (status) => host.emit("spend", status),
       applySpent: async (spent) => {
@@ -75,8 +83,13 @@ export class Account {
     this.#channel = new BroadcastChannel(`chunkpay purchases ${this.#options.swarm?.account ?? ""}`);
     this.#channel.onmessage = () => this.#refreshEntitlement();
     this.#refreshEntitlement();
-    this.#runInBackground(connection.starting.then(({ spender }) => this.#completeStoredSpend(spender)));
-    this.#runInBackground(connection.drainFreeWallets(this.#connectionUser));
+    this.#runInBackground(
+      connection.starting.then(({ spender, drainer }) => {
+        drainer?.start();
+        drainer?.reportPending();
+        return this.#completeStoredSpend(spender);
+      }),
+    );
   }
 
   /** Leaves the connection to the next title. Call it after the session's `close`, without waiting for that. */
@@ -92,7 +105,9 @@ export class Account {
   }
 
   redeem(): Promise<void> {
-    return this.#callLedger(({ core }) => core.redeem());
+    return this.#callLedger(async ({ core, drainer }) => {
+      await Promise.all([core.redeem(), drainer?.redeem()]);
+    });
   }
 
   getQuote(): Promise<Quote> {
@@ -113,11 +128,16 @@ export class Account {
     ) {
       throw new TypeError("quote is not a result of getQuote");
     }
-    return this.#callLedger(({ spender }) => spender.spend({ purpose, amount }, quote));
+    return this.#callLedger(async ({ core, spender, drainer }) => {
+      (await drainer?.findSpender())?.checkIdle();
+      return spender.spend({ purpose, amount }, () => core.spend(purpose, amount, quote));
+    });
   }
 
   resumeSpend(): Promise<Spent | null> {
-    return this.#callLedger(({ spender }) => spender.resumeSpend());
+    return this.#callLedger(async ({ spender, drainer }) =>
+      (spender.isPending ? spender : ((await drainer?.findSpender()) ?? spender)).resumeSpend(),
+    );
   }
 
   setEntitlement(entitlement: Entitlement): Promise<void> {
@@ -137,7 +157,7 @@ export class Account {
     return (this.#balance = balance);
   }
 
-  /** Repeats a spend that an earlier page or title left pending until its outcome is known, which the event `spend` reports. */
+  /** Repeats a spend that an earlier title left pending until its outcome is known, which the event `spend` reports. */
   async #completeStoredSpend(spender: Spender): Promise<void> {
     while (spender.isPending && !this.#host.signal.aborted) {
       const failure = await spender.resumeSpend().then(() => undefined, convertError);

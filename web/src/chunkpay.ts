@@ -331,7 +331,7 @@ export class Chunkpay {
   #recordStatus(status: CoreStatus): void {
     const { statistics, balance } = status;
     this.#cache.recordStatus(status);
-    this.#emit("statistics", statistics);
+    this.#emit("statistics", { ...statistics, lost: statistics.lost + this.#account.earlierLoss });
     if (balance) this.#account.recordBalance(balance);
   }
 

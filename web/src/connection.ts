@@ -1,12 +1,13 @@
 // The gateway connections of a page, each with its wallet. One serves the titles of an account in turn, and a page has
 // more only while it plays several titles at once (journal/app-connection.md).
 import { type Core, type CoreConnection, type CoreSwarm, loadCore } from "./core.js";
+import { WalletDrainer } from "./drainer.js";
 import { convertError } from "./errors.js";
 import { followPageLifecycle } from "./lifecycle.js";
 import { convertSwarmOptions, resolveGatewayUrls } from "./settings.js";
-import { classifyFailure, Spender, type SpendObserver } from "./spends.js";
+import { Spender, type SpendObserver } from "./spends.js";
 import { AccountStorage, applyStorageTimeout, createMemoryWallet, type Wallet } from "./storage.js";
-import type { ChunkpayError, ConnectOptions, SwarmOptions } from "./types.js";
+import { ChunkpayError, type ConnectOptions, type SwarmOptions } from "./types.js";
 
 /** How long a connection waits for the next title. */
 const IDLE_TIMEOUT_MS = 300_000;
@@ -17,12 +18,16 @@ export interface ConnectionUser extends SpendObserver {
   getHandover(): Promise<unknown> | undefined;
   /** The page has become visible again. */
   handleReturn(): void;
+  /** The tokens of a wallet that an earlier page left are redeemed, except for `lost` micro-credits. */
+  handleRedemption(lost: number): void;
   reportError(error: unknown): void;
 }
 
 export interface StartedConnection {
   core: CoreConnection;
   spender: Spender;
+  /** Undefined without storage. */
+  drainer: WalletDrainer | undefined;
 }
 
 const connections = new Set<Connection>();
@@ -42,9 +47,12 @@ export class Connection {
   #user: ConnectionUser | undefined;
   #storage: AccountStorage | undefined;
   #wallet: Wallet | undefined;
+  #drainer: WalletDrainer | undefined;
   #stopFollowingPage: (() => void) | undefined;
   #idleTimer: number | undefined;
   #hasLoginToken = false;
+  /** The micro-credits that earlier pages have lost, and that wait for the next user. */
+  #unreportedLoss = 0;
   #closing: Promise<void> | undefined;
 
   /** Returns a connection that no title uses, and gives it to `user`. Without a user, it is kept for the next one. */
@@ -90,26 +98,8 @@ export class Connection {
 
   /** Keeps the connection for the next title. Call it after the `close` of the user's session. */
   release(): void {
-    this.#setUser(undefined);
-  }
-
-  /** Redeems what closed tabs left in wallets other than the one that this connection adopted. */
-  async drainFreeWallets(observer: SpendObserver): Promise<void> {
-    for await (const wallet of this.#storage?.lockFreeWallets() ?? []) {
-      try {
-        const { order, spent, error, isSpendPending, isEmpty } = await this.module.drainWallet(this.#swarm, wallet);
-        if (spent) await observer.applySpent(spent);
-        // A spend that is still pending is left to a later connection, and does not block this wallet.
-        if (order && !isSpendPending) {
-          observer.reportStatus(
-            error ? classifyFailure(order, convertError(error), false) : { ...order, state: "completed" },
-          );
-        }
-        if (isEmpty) await wallet.delete();
-      } finally {
-        wallet.unlock();
-      }
-    }
+    if (connections.has(this)) this.#setUser(undefined);
+    else void this.#close();
   }
 
   #convertOptions(options: SwarmOptions): CoreSwarm {
@@ -125,6 +115,8 @@ export class Connection {
     if (user) {
       this.#unreportedErrors.forEach((error) => user.reportError(error));
       this.#unreportedErrors.clear();
+      if (this.#unreportedLoss > 0) user.handleRedemption(this.#unreportedLoss);
+      this.#unreportedLoss = 0;
     } else {
       this.#idleTimer = setTimeout(() => void this.#close(), IDLE_TIMEOUT_MS);
     }
@@ -137,13 +129,39 @@ export class Connection {
       login: () => this.#fetchLoginToken(),
       formatSocketUrl: (address) => this.#swarm.formatSocketUrl(address),
     };
-    const core = await this.module.connect(swarm, this.#wallet);
+    const core = await this.module.connect(swarm, this.#wallet, {
+      handleLogin: () => this.#drainer?.start(),
+      handleAccountChange: () => this.#handleAccountChange(),
+    });
     this.#stopFollowingPage = followPageLifecycle(core, () => this.#user?.handleReturn());
     const observer: SpendObserver = {
       applySpent: async (spent) => this.#user?.applySpent(spent),
       reportStatus: (status) => this.#user?.reportStatus(status),
     };
-    return { core, spender: new Spender(core, observer, await core.getPendingSpend()) };
+    this.#drainer =
+      this.#storage &&
+      new WalletDrainer(this.module, this.#storage, {
+        getSwarm: () => this.#swarm,
+        // Between titles the viewer may have logged out.
+        isActive: () => this.#user !== undefined,
+        spendObserver: observer,
+        handleRedemption: (lost) => (this.#user ? this.#user.handleRedemption(lost) : (this.#unreportedLoss += lost)),
+        reportError: (error) => this.#reportError(error),
+      });
+    this.#drainer?.start();
+    return { core, spender: new Spender(core, observer, null), drainer: this.#drainer };
+  }
+
+  /** The next title opens another connection. Closing this one frees its wallet for a later login of its account. */
+  #handleAccountChange(): void {
+    connections.delete(this);
+    this.#reportError(
+      new ChunkpayError(
+        "wallet_unavailable",
+        "login returned a token of another account than before, so the connection has ended",
+      ),
+    );
+    if (!this.#user) void this.#close();
   }
 
   /** Between titles the viewer may have logged out, so an idle connection ends with its token. */
@@ -159,11 +177,12 @@ export class Connection {
 
   /** It falls back to a wallet in memory, because playback never waits for money. */
   async #loadWallet(account: string): Promise<Wallet> {
-    const loading = AccountStorage.open(account).then((storage) => (this.#storage = storage).acquireWallet());
+    const reportError = (error: unknown) => this.#reportError(convertError(error, "wallet_unavailable"));
+    const loading = AccountStorage.open(account).then((storage) => (this.#storage = storage).createWallet(reportError));
     try {
       return await applyStorageTimeout(loading);
     } catch (error) {
-      this.#reportError(convertError(error, "wallet_unavailable"));
+      reportError(error);
       loading.then(
         (wallet) => wallet.unlock(),
         () => undefined,
@@ -179,7 +198,8 @@ export class Connection {
   }
 
   async #stop(): Promise<void> {
-    await (await this.starting.catch(() => undefined))?.core.close();
+    const started = await this.starting.catch(() => undefined);
+    await Promise.all([started?.core.close(), started?.drainer?.close()]);
     this.#stopFollowingPage?.();
     this.#wallet?.unlock();
     this.#storage?.close();

@@ -7,10 +7,12 @@ export interface Core {
   /** Opens a title that has no gateway. */
   open(options: CoreOptions): Promise<CoreSession>;
   /** Starts to connect in the background. */
-  connect(swarm: CoreSwarm, wallet: CoreWallet): Promise<CoreConnection>;
+  connect(swarm: CoreSwarm, wallet: CoreWallet, observer: CoreConnectionObserver): Promise<CoreConnection>;
   openSeeder(options: CoreSeederOptions): Promise<CoreSeeder>;
-  /** Redeems the tokens, and completes the pending spend, of a wallet that no session uses. */
-  drainWallet(swarm: CoreSwarm, wallet: CoreWallet): Promise<DrainResult>;
+  /** Reads a wallet without a connection. It rejects if the wallet is damaged, or of a later release. */
+  inspectWallet(swarm: CoreSwarm, wallet: CoreWallet): Promise<WalletState>;
+  /** Tries for up to 20 s, or until `signal` aborts, to redeem the tokens of a wallet that no session uses. */
+  drainWallet(swarm: CoreSwarm, wallet: CoreWallet, resumesSpend: boolean, signal: AbortSignal): Promise<DrainResult>;
 }
 
 export interface CoreOptions {
@@ -41,6 +43,13 @@ export interface CoreSwarm {
   formatSocketUrl(address: string): string;
   /** Must not throw. */
   reportError(error: CoreError): void;
+}
+
+/** No method may throw. */
+export interface CoreConnectionObserver {
+  handleLogin(): void;
+  /** A login was of another account than the first, which has ended the connection. */
+  handleAccountChange(): void;
 }
 
 export interface CoreWallet {
@@ -101,13 +110,21 @@ export interface CoreSession {
   close(): Promise<CoreStatus>;
 }
 
-export interface DrainResult {
-  /** The spend that was pending in the wallet. With it, either `spent` or `error` is set. */
-  order?: Order;
+export interface WalletState {
+  /** The spend that is pending in the wallet. */
+  order: Order | null;
+  hasTokens: boolean;
+}
+
+/** The state of a wallet after an attempt to drain it. */
+export interface DrainResult extends WalletState {
+  /** If the spend was resumed, either `spent` or `error` is set. */
   spent?: Spent;
   error?: CoreError;
-  isSpendPending: boolean;
-  isEmpty: boolean;
+  /** Whether the login was of another account than the wallet's. */
+  isOfOtherAccount: boolean;
+  /** The micro-credits of the tokens that the ledger refused permanently. */
+  lost: number;
 }
 
 /** The arguments of the module's `openSeeder`. */
@@ -117,7 +134,7 @@ export interface CoreSeederOptions {
   settings: Settings;
   /** Returns at most `length` bytes, which are not yet verified. */
   readRange(title: string, path: string, offset: number, length: number, signal: AbortSignal): Promise<Bytes>;
-  /** Returns the wallet of a slot, with what the slot's previous title left in it. */
+  /** Returns a new wallet for a slot, whose previous title has closed. */
   getWallet(slot: number): Promise<CoreWallet>;
   listPremieres(signal: AbortSignal): Promise<CorePremiere[]>;
 }

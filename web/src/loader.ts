@@ -189,8 +189,10 @@ export class TitleLoader {
     const isSteered = request.isRendition && this.#steeredPlaylist?.includes(`//${url.host}${url.pathname}`) === false;
     const mayBeNewLocation = isSteered || !this.#hasPlaylist;
     const listed = await this.#findChunks(this.#locations.listPaths(url), WHOLE_FILE);
-    if (!listed && request.isRendition !== false && this.#adverts.has(url))
-      return this.#adverts.addAdvertPlaylist(text, url, new URL(response.url));
+    if (!listed && request.isRendition !== false && this.#adverts.has(url)) {
+      this.#adverts.addAdvertPlaylist(text, url, new URL(response.url));
+      return;
+    }
     const chunks = listed ?? (await this.#findChunks(listSuffixes(url), WHOLE_FILE));
     if (!chunks) throw this.#createUnlistedError(url);
     const data = new Uint8Array(response.data);

@@ -2,6 +2,7 @@
 import { addListener, createAbortController } from "./compat.js";
 import { type CorePremiere, type CoreSeeder, type CoreSwarm, loadCore } from "./core.js";
 import type { Bytes } from "./crypto.js";
+import { WalletDrainer } from "./drainer.js";
 import { convertError, OriginError } from "./errors.js";
 import { followPageLifecycle } from "./lifecycle.js";
 import {
@@ -36,6 +37,7 @@ export class Seeder {
   readonly #starting: Promise<CoreSeeder>;
   #settings: Settings;
   #storage: AccountStorage | undefined;
+  #drainer: WalletDrainer | undefined;
   #closing: Promise<void> | undefined;
 
   /** Starts to load the module. It throws a TypeError for an invalid option. */
@@ -83,15 +85,23 @@ export class Seeder {
       settings: convertSettings(this.#settings),
       readRange: (title, path, offset, length, signal) => this.#readRange(`${title}/${path}`, offset, length, signal),
       getWallet: async (slot) => {
-        // The contents of a wallet are those at the time of locking it.
+        // The drainer redeems what the slot's previous title left.
         this.#wallets.get(slot)?.unlock();
-        const wallet = await storage.acquireWallet();
+        const wallet = await storage.createWallet((error) =>
+          this.#reportError(convertError(error, "wallet_unavailable")),
+        );
         this.#wallets.set(slot, wallet);
         return wallet;
       },
       listPremieres: (signal) => this.#listPremieres(signal),
     });
     const { signal } = this.#lifetime;
+    this.#drainer = new WalletDrainer(core, storage, {
+      getSwarm: () => swarm,
+      isActive: () => true,
+      reportError: (error) => this.#reportError(error),
+    });
+    this.#drainer.start();
     const network = getNetworkInformation();
     if (network) addListener(network, "change", () => this.updateSettings({}), signal);
     if (!signal.aborted) signal.addEventListener("abort", followPageLifecycle(seeder));
@@ -101,6 +111,7 @@ export class Seeder {
   async #stop(): Promise<void> {
     this.#lifetime.abort();
     await (await this.#starting.catch(() => undefined))?.close();
+    await this.#drainer?.close();
     this.#wallets.forEach((wallet) => wallet.unlock());
     this.#storage?.close();
   }

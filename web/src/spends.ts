@@ -1,7 +1,7 @@
 // The spends of one wallet, of which at most one is pending.
 import type { CoreConnection } from "./core.js";
 import { convertError } from "./errors.js";
-import { ChunkpayError, type Order, type Quote, type SpendStatus, type Spent } from "./types.js";
+import { ChunkpayError, type Order, type SpendStatus, type Spent } from "./types.js";
 
 export interface SpendObserver {
   /** Runs before the state `completed` is reported. */
@@ -10,19 +10,22 @@ export interface SpendObserver {
 }
 
 /** Returns the status of `order` after an attempt that failed with `error`. */
-export function classifyFailure(order: Order, error: ChunkpayError, isPending: boolean): SpendStatus {
+function classifyFailure(order: Order, error: ChunkpayError, isPending: boolean): SpendStatus {
   if (isPending) return { ...order, state: "pending" };
   return { ...order, state: error.code === "unknown" ? "unknown" : "refused", error };
 }
 
+/** What holds the wallet. */
+type SpendSource = Pick<CoreConnection, "resumeSpend" | "getPendingSpend">;
+
 export class Spender {
-  readonly #connection: CoreConnection;
+  readonly #connection: SpendSource;
   readonly #observer: SpendObserver;
   #pendingOrder: Order | null;
   /** The attempt on `pendingOrder` that is waiting for the ledger. */
   #attempt: Promise<Spent> | undefined;
 
-  constructor(connection: CoreConnection, observer: SpendObserver, pendingOrder: Order | null) {
+  constructor(connection: SpendSource, observer: SpendObserver, pendingOrder: Order | null) {
     this.#connection = connection;
     this.#observer = observer;
     this.#pendingOrder = pendingOrder;
@@ -32,12 +35,23 @@ export class Spender {
     return this.#pendingOrder !== null;
   }
 
-  async spend(order: Order, quote: Quote | undefined): Promise<Spent> {
+  /** Throws if a spend is pending. */
+  checkIdle(): void {
     if (this.#pendingOrder) {
       const { amount, purpose } = this.#pendingOrder;
       throw new ChunkpayError("spend_pending", `a spend of ${amount} on ${purpose} is pending; call resumeSpend`);
     }
-    return (this.#attempt = this.#runAttempt(order, this.#connection.spend(order.purpose, order.amount, quote)));
+  }
+
+  /** Runs `send`, which starts the spend of `order`. */
+  async spend(order: Order, send: () => Promise<Spent>): Promise<Spent> {
+    this.checkIdle();
+    return (this.#attempt = this.#runAttempt(order, send()));
+  }
+
+  /** Tells a new title of the pending spend. */
+  reportPending(): void {
+    if (this.#pendingOrder) this.#observer.reportStatus({ ...this.#pendingOrder, state: "pending" });
   }
 
   /** Returns the result of the pending spend, or null if there is none. Concurrent callers share one attempt. */

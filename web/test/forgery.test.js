@@ -190,9 +190,7 @@ describe(
       cdn.intercept = (request) => (request.path === "/steering.json" ? { body } : forgeSegments(account)(request));
       await playAndExpectRefusal(viewer);
       assert.ok(
-        cdn.requests.some(
-          ({ path }) => path.startsWith("/mirror/") && parseSegmentNumber(path) === FORGED_SEGMENT,
-        ),
+        cdn.requests.some(({ path }) => path.startsWith("/mirror/") && parseSegmentNumber(path) === FORGED_SEGMENT),
       );
     });
 

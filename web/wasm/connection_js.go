@@ -3,22 +3,25 @@ package main
 import (
 	"context"
 	"syscall/js"
+	"time"
 
+	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/peer"
 )
 
-// openConnection implements Core.connect. An unreadable wallet is replaced by one in memory.
+// accountCheckInterval is how soon the page hears that a login of another account has ended the connection.
+const accountCheckInterval = time.Second
+
+// openConnection implements Core.connect.
 func openConnection(arguments []js.Value) (any, error) {
-	swarm := arguments[0]
-	config := buildClientConfig(swarm, arguments[1])
+	config, observer := buildClientConfig(arguments[0], arguments[1]), arguments[2]
+	config.Handlers.Connected = func(client.Welcome) { observer.Call("handleLogin") }
 	connection, err := peer.Connect(config)
 	if err != nil {
-		swarm.Call("reportError", map[string]any{"code": "wallet_unavailable", "message": err.Error()})
-		config.Wallet = nil
-		if connection, err = peer.Connect(config); err != nil {
-			return nil, err
-		}
+		return nil, err
 	}
+	lifetime, stopWatching := context.WithCancel(context.Background())
+	go watchAccount(lifetime, connection.Client(), observer)
 	var object js.Value
 	var releaseMethods func()
 	object, releaseMethods = exportMethods(addMoneyMethods(connection.Client(), map[string]method{
@@ -35,6 +38,7 @@ func openConnection(arguments []js.Value) (any, error) {
 		},
 		"close": func([]js.Value) (any, error) {
 			defer releaseMethods()
+			stopWatching()
 			ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 			defer cancel()
 			_ = connection.Close(ctx) // Tokens that are not redeemed in time stay in the wallet.
@@ -42,4 +46,16 @@ func openConnection(arguments []js.Value) (any, error) {
 		},
 	}))
 	return object, nil
+}
+
+// watchAccount tells observer if viewer stops at a login of another account, for which the client has no handler.
+func watchAccount(ctx context.Context, viewer *client.Client, observer js.Value) {
+	for !hasOtherAccount(ctx, viewer) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(accountCheckInterval):
+		}
+	}
+	observer.Call("handleAccountChange")
 }

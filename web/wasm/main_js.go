@@ -18,7 +18,7 @@ import (
 func main() {
 	core, _ := exportMethods(map[string]method{
 		"open":    func(arguments []js.Value) (any, error) { return openSession(nil, arguments[0]) },
-		"connect": openConnection, "openSeeder": openSeeder, "drainWallet": drainWallet,
+		"connect": openConnection, "openSeeder": openSeeder, "inspectWallet": inspectWallet, "drainWallet": drainWallet,
 	})
 	js.Global().Call(os.Args[1], core)
 	select {}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"syscall/js"
 
 	"github.com/novellastream/chunkpay/client"
@@ -79,28 +80,58 @@ func resumeSpend(ctx context.Context, viewer *client.Client, _ []js.Value) (any,
 	return convertSpent(spent), err
 }
 
+// inspectWallet implements Core.inspectWallet.
+func inspectWallet(arguments []js.Value) (any, error) {
+	config := buildClientConfig(arguments[0], arguments[1])
+	// Without a token, the client dials no gateway.
+	config.Login = func(ctx context.Context) (string, error) {
+		<-ctx.Done()
+		return "", ctx.Err()
+	}
+	viewer, err := client.New(config)
+	if err != nil {
+		return nil, err
+	}
+	viewer.Abort()
+	return convertWalletState(viewer), nil
+}
+
 // drainWallet implements Core.drainWallet.
 func drainWallet(arguments []js.Value) (any, error) {
 	viewer, err := client.New(buildClientConfig(arguments[0], arguments[1]))
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	ctx, release := newSignalContext(arguments[3])
+	defer release()
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	result := map[string]any{}
-	if order, _ := getPendingSpend(ctx, viewer, nil); order != nil {
-		result["order"] = order
-		if spent, err := resumeSpend(ctx, viewer, nil); err == nil {
-			result["spent"] = spent
-		} else {
-			result["error"] = convertError(err)
-		}
+	var spent any
+	var spendErr error
+	if arguments[2].Bool() {
+		spent, spendErr = resumeSpend(ctx, viewer, nil)
 	}
 	// Lost earnings have reached the page through Handlers.Refused, and the rest stays in the wallet.
 	_ = viewer.Close(ctx)
-	_, _, isPending := viewer.PendingSpend()
-	result["isSpendPending"], result["isEmpty"] = isPending, !isPending && viewer.Stats().PendingRedemptions == 0
+	result := convertWalletState(viewer)
+	result["isOfOtherAccount"], result["lost"] = hasOtherAccount(ctx, viewer), viewer.Stats().CreditLost
+	if spendErr != nil {
+		result["error"] = convertError(spendErr)
+	} else if spent != nil {
+		result["spent"] = spent
+	}
 	return result, nil
+}
+
+// hasOtherAccount reports whether viewer has stopped at a login of another account than its wallet's.
+func hasOtherAccount(ctx context.Context, viewer *client.Client) bool {
+	return errors.Is(viewer.WaitConnected(ctx), client.ErrWalletAccount)
+}
+
+// convertWalletState returns the WalletState of the wallet of viewer.
+func convertWalletState(viewer *client.Client) map[string]any {
+	order, _ := getPendingSpend(context.Background(), viewer, nil)
+	return map[string]any{"order": order, "hasTokens": viewer.Stats().PendingRedemptions > 0}
 }
 
 func convertBalance(balance client.Balance) map[string]any {

@@ -6,7 +6,7 @@ const REPORT_INTERVAL_MS = 200;
 const SCRIPTS = { hls: "hls.js", shaka: "shaka.js", dash: "dash.js", videojs: "video.js" };
 
 const video = document.querySelector("video");
-const state = { errors: [], fatalErrors: [], stallMs: 0, statisticsByTitle: {} };
+const state = { errors: [], fatalErrors: [], stallMs: 0, statisticsByTitle: {}, spendStates: [] };
 
 /** Each starts its player, with `chunkpay` if that is set, and returns the function that destroys it. */
 const PLAYERS = {
@@ -106,6 +106,7 @@ function createChunkpay({ Chunkpay }, { options, mapping }) {
   const chunkpay = (window.chunkpay = new Chunkpay(options));
   chunkpay.on("statistics", (statistics) => (state.statistics = state.statisticsByTitle[options.title] = statistics));
   chunkpay.on("error", ({ code, message }) => state.errors.push({ code, message }));
+  chunkpay.on("spend", (status) => state.spendStates.push(status.state));
   return chunkpay;
 }
 

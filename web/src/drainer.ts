@@ -1,0 +1,179 @@
+// The owner of the wallets that no connection uses: those of closed tabs, of closed connections and of a Seeder's
+// earlier titles. It redeems their tokens, completes their spends, and then deletes them.
+import type { Core, CoreSwarm, DrainResult, WalletState } from "./core.js";
+import { convertError } from "./errors.js";
+import { Spender, type SpendObserver } from "./spends.js";
+import { type AccountStorage, applyStorageTimeout, type StoredWallet } from "./storage.js";
+import { ChunkpayError } from "./types.js";
+
+/** The mean time between two passes. A tab may close at any time, and no event tells the others. */
+const PASS_INTERVAL_MS = 60_000;
+
+export interface DrainerHost {
+  getSwarm(): CoreSwarm;
+  /** While it is false, no spend is resumed, and no pass starts after the first. */
+  isActive(): boolean;
+  /** Without it, spends are left to a page that can report them. */
+  spendObserver?: SpendObserver;
+  handleRedemption?(lost: number): void;
+  reportError(error: ChunkpayError): void;
+}
+
+/** A wallet with tokens or a spend, which stays locked until it is settled. */
+interface Entry {
+  wallet: StoredWallet;
+  state: WalletState;
+  spender?: Spender;
+}
+
+export class WalletDrainer {
+  readonly #entries = new Set<Entry>();
+  /** The names of the wallets that this page cannot settle. */
+  readonly #skippedNames = new Set<string>();
+  readonly #lifetime = new AbortController();
+  /** The latest search for free wallets. It never rejects. */
+  #scanning: Promise<void> = Promise.resolve();
+  /** The latest attempt on a wallet. They run in turn, so that a page has one further connection at most. */
+  #attempting: Promise<unknown> = Promise.resolve();
+  #passing: Promise<void> | undefined;
+  #isPassDue = false;
+  #timer: number | undefined;
+
+  constructor(
+    private readonly module: Core,
+    private readonly storage: AccountStorage,
+    private readonly host: DrainerHost,
+  ) {}
+
+  /** Starts a pass over the free wallets, after the current one. */
+  start(): void {
+    const isFirst = this.#timer === undefined && !this.#passing;
+    if (this.#lifetime.signal.aborted || !(isFirst || this.host.isActive())) return;
+    this.#isPassDue = true;
+    this.#passing ??= this.#runPasses();
+  }
+
+  /** Resolves once no wallet that this page can settle has tokens. */
+  async redeem(): Promise<void> {
+    await this.#scanWallets();
+    for (const entry of [...this.#entries]) {
+      await this.#redeemTokens(entry);
+      if (this.#entries.has(entry) && entry.state.hasTokens)
+        throw new ChunkpayError("timeout", "the tokens that an earlier page left are not yet redeemed");
+    }
+  }
+
+  /** Returns the Spender of a wallet whose spend is pending. */
+  async findSpender(): Promise<Spender | undefined> {
+    await this.#scanWallets();
+    return [...this.#entries].find(({ spender }) => spender?.isPending)?.spender;
+  }
+
+  reportPending(): void {
+    this.#entries.forEach(({ spender }) => spender?.reportPending());
+  }
+
+  /** Ends the current attempt, and unlocks the wallets. It never rejects. */
+  async close(): Promise<void> {
+    this.#lifetime.abort();
+    clearTimeout(this.#timer);
+    await Promise.all([this.#scanning, this.#attempting]);
+    this.#entries.forEach(({ wallet }) => wallet.unlock());
+    this.#entries.clear();
+  }
+
+  async #runPasses(): Promise<void> {
+    clearTimeout(this.#timer);
+    while (this.#isPassDue && !this.#lifetime.signal.aborted) {
+      this.#isPassDue = false;
+      await this.#scanWallets();
+      for (const entry of [...this.#entries]) {
+        if (entry.spender?.isPending && this.host.isActive()) {
+          // The event `spend` reports the outcome. Only a timeout has waited, so that any other repeat would spin.
+          const failure = await entry.spender.resumeSpend().then(() => undefined, convertError);
+          this.#isPassDue ||= failure?.code === "timeout";
+        } else {
+          await this.#redeemTokens(entry).catch(() => undefined);
+        }
+      }
+    }
+    this.#passing = undefined;
+    if (!this.#lifetime.signal.aborted)
+      this.#timer = setTimeout(() => this.start(), PASS_INTERVAL_MS * (0.5 + Math.random()));
+  }
+
+  #scanWallets(): Promise<void> {
+    const scan = async () => {
+      for await (const wallet of this.storage.lockFreeWallets()) {
+        const isAdded = await this.#addWallet(wallet).catch((error: unknown) => {
+          this.#skippedNames.add(wallet.name);
+          this.host.reportError(new ChunkpayError("wallet_unavailable", convertError(error).message));
+        });
+        if (!isAdded) wallet.unlock();
+      }
+    };
+    // The connection's own wallet reports a failure of the storage.
+    return (this.#scanning = this.#scanning.then(() => applyStorageTimeout(scan())).catch(() => undefined));
+  }
+
+  /** Returns whether `wallet` is now an entry. */
+  async #addWallet(wallet: StoredWallet): Promise<boolean> {
+    if (this.#skippedNames.has(wallet.name)) return false;
+    const entry: Entry = { wallet, state: await this.module.inspectWallet(this.host.getSwarm(), wallet) };
+    if (this.#lifetime.signal.aborted) return false;
+    const { spendObserver } = this.host;
+    // The spend of an unassigned wallet may be another account's. It is never repeated, so it charges at most once.
+    if (entry.state.order && spendObserver && !wallet.isUnassigned) {
+      const source = {
+        getPendingSpend: () => Promise.resolve(this.#entries.has(entry) ? entry.state.order : null),
+        resumeSpend: async () => {
+          const result = await this.#runAttempt(entry, true);
+          if (result?.spent) return result.spent;
+          throw convertError(result?.error ?? new ChunkpayError("closed", "the connection is closed"));
+        },
+      };
+      entry.spender = new Spender(source, spendObserver, entry.state.order);
+      entry.spender.reportPending();
+    }
+    this.#entries.add(entry);
+    await this.#releaseIfSettled(entry);
+    return true;
+  }
+
+  async #redeemTokens(entry: Entry): Promise<void> {
+    if (entry.state.hasTokens) await this.#runAttempt(entry, false);
+  }
+
+  /** Returns undefined if the attempt was no longer necessary at its turn. */
+  #runAttempt(entry: Entry, resumesSpend: boolean): Promise<DrainResult | undefined> {
+    const { signal } = this.#lifetime;
+    const attempt = this.#attempting.then(async () => {
+      const { wallet, state } = entry;
+      if (signal.aborted || !this.#entries.has(entry) || !(resumesSpend || state.hasTokens)) return undefined;
+      const result = (entry.state = await this.module.drainWallet(this.host.getSwarm(), wallet, resumesSpend, signal));
+      if (result.lost > 0 || (state.hasTokens && !result.hasTokens)) this.host.handleRedemption?.(result.lost);
+      await (result.isOfOtherAccount ? this.#releaseForeignWallet(entry) : this.#releaseIfSettled(entry));
+      return result;
+    });
+    this.#attempting = attempt.catch(() => undefined);
+    return attempt;
+  }
+
+  async #releaseIfSettled(entry: Entry): Promise<void> {
+    const { wallet, state, spender } = entry;
+    if (state.hasTokens || (state.order && spender)) return;
+    this.#entries.delete(entry);
+    // A wallet that stays is found again, and all that it holds is safe to repeat.
+    if (!state.order || wallet.isUnassigned) await wallet.delete().catch(() => undefined);
+    wallet.unlock();
+  }
+
+  /** Either the wallet or the present login is of another account than the page names. */
+  async #releaseForeignWallet(entry: Entry): Promise<void> {
+    const { wallet } = entry;
+    this.#entries.delete(entry);
+    this.#skippedNames.add(wallet.name);
+    if (!wallet.isUnassigned) await wallet.unassign().catch(() => undefined);
+    wallet.unlock();
+  }
+}
