@@ -36,7 +36,7 @@ type Connection struct {
 }
 
 // Connect loads the wallet and starts to connect in the background. It sets the PeerKey
-// and the Peers, Signal and Ticket handlers of config. The caller must call Close.
+// and the Peers and Signal handlers of config. The caller must call Close.
 func Connect(config client.Config) (*Connection, error) {
 	keyPair, err := peerwire.GenerateKeyPair()
 	if err != nil {
@@ -48,7 +48,7 @@ func Connect(config client.Config) (*Connection, error) {
 	handlers.Peers = forwardToPeer(c, (*Peer).handleCandidates, nil)
 	handlers.Signal = forwardToPeer(c, (*Peer).handleSignal, nil)
 	handlers.HandleChanged = forwardToPeer(c, (*Peer).broadcastHandle, handlers.HandleChanged)
-	handlers.Ticket = buildHandler(c, c.handleTicketLocked, nil)
+	handlers.Ticket = buildHandler(c, c.handleTicketLocked, handlers.Ticket)
 	handlers.Connected = buildHandler(c, c.handleWelcomeLocked, handlers.Connected)
 	handlers.Refused = buildHandler(c, c.handleRefusalLocked, handlers.Refused)
 	if c.client, err = client.New(config); err != nil {
@@ -138,7 +138,8 @@ func (c *Connection) attachPeer(p *Peer) error {
 	if c.usage != nil {
 		p.usage.start = c.usage.stopCounting()
 	}
-	c.peer, c.usage, c.mayRenewLogin = p, p.usage, c.usage != nil || c.welcome != nil
+	// A shared Connection has asked for its token before, even if no gateway has answered yet.
+	c.peer, c.usage, c.mayRenewLogin = p, p.usage, !p.ownsConnection
 	if c.welcome != nil {
 		p.handleWelcome(*c.welcome)
 	}

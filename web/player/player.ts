@@ -52,7 +52,7 @@ async function startPage(): Promise<void> {
   const observed: EventObservations = {
     statistics: undefined,
     balance: undefined,
-    isFrozen: false,
+    isFrozen: undefined,
     isLoginRefused: false,
     isStopped: false,
     errorCodes: new Set(),
@@ -100,8 +100,9 @@ function bindStatus(chunkpay: Chunkpay, hls: Hls, observed: EventObservations): 
   const origin = new Probe(() => fetchJson("/player/catalog", { cache: "no-store" }), PROBE_INTERVAL_MS);
   const ledger = new Probe(async () => {
     if (!observed.statistics?.connected) return;
+    const { peersEnabled } = observed.statistics;
     const quote = await chunkpay.getQuote();
-    observed.isFrozen = quote.frozen;
+    if (peersEnabled === observed.statistics.peersEnabled) observed.isFrozen = quote.frozen;
     purchases.showQuote(quote);
   }, PROBE_INTERVAL_MS);
   const purchases = new PurchasePanel(chunkpay, () => void ledger.run());
@@ -118,9 +119,11 @@ function bindStatus(chunkpay: Chunkpay, hls: Hls, observed: EventObservations): 
     showStatistics(statistics);
     chart.addSample(statistics);
     const hasJustConnected = statistics.connected && !observed.statistics?.connected;
+    const hasSwitched = statistics.peersEnabled !== observed.statistics?.peersEnabled;
+    if (hasSwitched) observed.isFrozen = undefined;
     observed.statistics = statistics;
     if (statistics.connected) observed.isLoginRefused = false;
-    if (hasJustConnected) void ledger.run();
+    if (hasJustConnected || hasSwitched) void ledger.run();
   });
   chunkpay.on("balance", (balance) => showBalance((observed.balance = balance)));
   chunkpay.on("entitlement", () => void ledger.run());

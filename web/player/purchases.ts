@@ -6,6 +6,8 @@ import { formatCredits, getElement, setText } from "./view.js";
 const LOCK_MS = 2000;
 
 const PURCHASE_NOTICE = "A purchase has just been made for this account.";
+/** The operator may have granted it for free. */
+const PREMIUM_NOTICE = "Premium time has just been added to this account.";
 
 const REFUSALS: Partial<Record<string, string>> = {
   insufficient_funds: "Not enough cash. Upload to earn more.",
@@ -86,8 +88,10 @@ export class PurchasePanel {
 
   /** A click that follows a change closely was meant for the previous offer. */
   #handleOfferChange(previous: Quote, quote: Quote): void {
-    const isPurchased = quote.qualityExpiresAtMs > previous.qualityExpiresAtMs || quote.billSpent > previous.billSpent;
-    if (isPurchased && !this.#isSpending && this.#lockTimer === undefined) setText("purchase", PURCHASE_NOTICE);
+    const isBillPaid = quote.billSpent > previous.billSpent;
+    const isPurchased = isBillPaid || quote.qualityExpiresAtMs > previous.qualityExpiresAtMs;
+    if (isPurchased && !this.#isSpending && this.#lockTimer === undefined)
+      setText("purchase", isBillPaid ? PURCHASE_NOTICE : PREMIUM_NOTICE);
     if (isPurchased || quote.qualityPrice !== previous.qualityPrice || quote.billPeriod !== previous.billPeriod)
       this.#lockButtons();
   }

@@ -10,7 +10,8 @@ export interface Observations {
   isOriginSilent: boolean;
   /** A read of the ledger is overdue. */
   isLedgerSilent: boolean;
-  isFrozen: boolean;
+  /** Undefined from the loss of peers, which a freeze also causes, until a later quote. */
+  isFrozen: boolean | undefined;
   /** The login service or a gateway has refused the account since the last connection. */
   isLoginRefused: boolean;
   /** The player has reported a fatal error, and has loaded nothing since. */
@@ -72,7 +73,8 @@ export function describeStatus(observed: Observations): Status {
     return { label: source, explanation, isHealthy: true };
   }
   if (!usesPeers) return { label: source, explanation: "You switched peers off, so you pay nothing.", isHealthy: true };
-  if (!statistics.peersEnabled) return describeFault("peers disabled", "The operator has switched peers off.");
+  if (!statistics.peersEnabled)
+    return describeFault("peers disabled", observed.isFrozen === false ? "The operator has switched peers off." : "");
   if (errorCodes.has("webrtc_unavailable") && statistics.pairCount === 0)
     return describeFault("WebRTC blocked", "This browser cannot connect to other viewers.");
   if (balance && balance.debt > 0) {
@@ -110,7 +112,7 @@ const NOTICES: Partial<Record<string, string>> = {
   webrtc_unavailable: "This browser cannot connect to peers, so the video plays from the origin.",
   wallet_unavailable: "This browser cannot store a wallet. If it crashes, up to a minute of earnings is lost.",
   unauthenticated: "The gateway refused this account's login, so the video plays from the origin.",
-  expired: "Some earnings expired, because this browser did not reach the service in time.",
+  expired: "Some earnings may have expired, because this browser did not reach the service in time.",
   chain_lost: "Some earnings were lost when the service was restored from a backup.",
 };
 

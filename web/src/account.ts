@@ -1,11 +1,15 @@
 // The money of one title's viewer: its balance, its purchases and its entitlement.
 import { Connection, type ConnectionUser, type StartedConnection } from "./connection.js";
 import { type CoreOptions, type CoreSession, loadCore } from "./core.js";
+import type { EntitlementHolder } from "./entitlement.js";
 import { convertError } from "./errors.js";
 import type { Spender } from "./spends.js";
 import { AccountStorage, applyStorageTimeout } from "./storage.js";
 import { ChunkpayError } from "./types.js";
 import type { Balance, Entitlement, Events, Options, Order, Quote, Spent } from "./types.js";
+
+/** The shortest time between two reads of the entitlement that refusals cause. */
+const REFUSAL_INTERVAL_MS = 10_000;
 
 /** What an {@link Account} needs from the player that owns it. */
 export interface AccountHost extends Pick<ConnectionUser, "getHandover" | "reportError"> {
@@ -13,15 +17,13 @@ export interface AccountHost extends Pick<ConnectionUser, "getHandover" | "repor
   readonly signal: AbortSignal;
   /** Starts the session if necessary. */
   getSession(): Promise<CoreSession>;
-  /** Receives each entitlement that lasts longer than the previous one. */
-  applyEntitlement(entitlement: Entitlement): void;
+  readonly entitlement: EntitlementHolder;
+  /** The entitlement, or the clock by which it ends, has changed. */
+  handleEntitlementChange(): void;
   emit<Type extends keyof Events>(type: Type, detail: Events[Type]): void;
 }
 
 export class Account {
-  /** The micro-credits of the tokens that earlier pages left, and that the ledger has refused permanently. */
-  earlierLoss = 0;
-
   readonly #host: AccountHost;
   readonly #options: Options;
   readonly #connectionUser: ConnectionUser;
@@ -34,6 +36,7 @@ export class Account {
   /** Tells the account's other tabs of a purchase. */
   #channel: BroadcastChannel | undefined;
   #isRefreshing = false;
+  #refusedAtMs = -Infinity;
   #balance: Balance | undefined;
   #entitlement: Entitlement | undefined;
 
@@ -43,12 +46,8 @@ export class Account {
     this.#options = options;
     this.#connectionUser = {
       getHandover: () => host.getHandover(),
-      handleReturn: () => this.#refreshEntitlement(),
-      handleRedemption: (lost) => {
-        this.earlierLoss += lost;
-        // No reply on this connection has the new balance.
-        if (this.#session) this.getBalance().catch(() => undefined);
-      },
+      handleReturn: () => this.refreshEntitlement(),
+      handleClockOffset: (offsetMs) => this.#updateEntitlement((holder) => holder.setClockOffset(offsetMs)),
       reportError: (error) => host.reportError(error),
       reportStatus: (status) => host.emit("spend", status),
       applySpent: async (spent) => {
@@ -58,7 +57,7 @@ export class Account {
       },
     };
     // The connection reports a failure of the same storage.
-    this.#entitlementLoading = applyStorageTimeout(this.#loadEntitlement()).catch(() => undefined);
+    this.#entitlementLoading = applyStorageTimeout(this.#loadEntitlement()).catch(() => host.entitlement.writeCookie());
     host.signal.addEventListener("abort", () => (this.#session = undefined));
   }
 
@@ -74,15 +73,15 @@ export class Account {
   /** Completes, in the background, what earlier sessions left. Call it once the session is open. */
   start(session: CoreSession): void {
     this.#session = session;
-    if (this.#entitlement && Date.now() < this.#entitlement.expiresAtMs) {
-      this.#runInBackground(session.setEntitlement(this.#entitlement.token));
-      this.#host.emit("entitlement", this.#entitlement);
-    }
+    // The peer checks the expiry by the gateways' clock.
+    if (this.#entitlement) this.#runInBackground(session.setEntitlement(this.#entitlement.token));
+    const { current } = this.#host.entitlement;
+    if (current) this.#host.emit("entitlement", current);
     const connection = this.#connection;
     if (!connection) return;
-    this.#channel = new BroadcastChannel(`chunkpay purchases ${this.#options.swarm?.account ?? ""}`);
-    this.#channel.onmessage = () => this.#refreshEntitlement();
-    this.#refreshEntitlement();
+    this.#channel ??= new BroadcastChannel(`chunkpay purchases ${this.#options.swarm?.account ?? ""}`);
+    this.#channel.onmessage = () => this.refreshEntitlement();
+    this.refreshEntitlement();
     this.#runInBackground(
       connection.starting.then(({ spender, drainer }) => {
         drainer?.start();
@@ -90,6 +89,18 @@ export class Account {
         return this.#completeStoredSpend(spender);
       }),
     );
+  }
+
+  /** Undoes `start`, before the session is replaced. */
+  stop(): void {
+    this.#session = undefined;
+  }
+
+  /** Reads the entitlement again, after the CDN or a gateway has refused a request. It needs no running session. */
+  handleRefusal(): void {
+    if (performance.now() - this.#refusedAtMs < REFUSAL_INTERVAL_MS) return;
+    this.#refusedAtMs = performance.now();
+    this.getQuote().catch(() => undefined);
   }
 
   /** Leaves the connection to the next title. Call it after the session's `close`, without waiting for that. */
@@ -106,14 +117,15 @@ export class Account {
 
   redeem(): Promise<void> {
     return this.#callLedger(async ({ core, drainer }) => {
-      await Promise.all([core.redeem(), drainer?.redeem()]);
+      const collecting = drainer?.collectTokens();
+      await Promise.all([core.redeem(), collecting?.then(() => core.redeem())]);
     });
   }
 
   getQuote(): Promise<Quote> {
     return this.#callLedger(async ({ core }) => {
       const quote = await core.getQuote();
-      await this.#applyReply(quote);
+      await this.#applyReply(quote, quote.qualityExpiresAtMs);
       return quote;
     });
   }
@@ -147,7 +159,7 @@ export class Account {
   /** Emits `balance` if it differs from the previous one. */
   recordBalance(balance: Balance): Balance {
     // Less cash may mean a purchase on another device.
-    if (balance.cash < (this.#balance?.cash ?? 0) && !this.#options.swarm?.useCash) this.#refreshEntitlement();
+    if (balance.cash < (this.#balance?.cash ?? 0) && !this.#options.swarm?.useCash) this.refreshEntitlement();
     return this.#emitBalance(balance);
   }
 
@@ -167,14 +179,14 @@ export class Account {
   }
 
   /** Reads the entitlement from the ledger, if the title has a use for it. It outlasts an outage. */
-  #refreshEntitlement(): void {
+  refreshEntitlement(): void {
     if (this.#isRefreshing || !this.#session?.hasPremium) return;
     this.#isRefreshing = true;
     this.getQuote().then(
       () => (this.#isRefreshing = false),
       (error: unknown) => {
         this.#isRefreshing = false;
-        if (convertError(error).code === "timeout") this.#refreshEntitlement();
+        if (convertError(error).code === "timeout") this.refreshEntitlement();
       },
     );
   }
@@ -199,19 +211,36 @@ export class Account {
     if (!this.#options.swarm) return;
     this.#storage = await AccountStorage.open(this.#options.swarm.account);
     const stored = await this.#storage.loadEntitlement();
-    if (stored && !this.#entitlement) this.#host.applyEntitlement((this.#entitlement = stored));
+    // Without one, this deletes the cookie of an earlier account.
+    if (!this.#entitlement) this.#host.entitlement.setEntitlement((this.#entitlement = stored));
+    this.#host.handleEntitlementChange();
   }
 
-  async #applyReply({ balance, entitlement }: Spent): Promise<void> {
+  /** Runs `update`, and emits the entitlement if that has made it available. */
+  #updateEntitlement(update: (holder: EntitlementHolder) => void): void {
+    const holder = this.#host.entitlement;
+    const previous = holder.current;
+    update(holder);
+    this.#host.handleEntitlementChange();
+    const { current } = holder;
+    if (current && current !== previous) this.#host.emit("entitlement", current);
+  }
+
+  /** Only a quote has `expiresAtMs`. The result of a resumed spend may be old, so it says nothing of the time. */
+  async #applyReply({ balance, entitlement }: Spent, expiresAtMs = 0): Promise<void> {
     this.#emitBalance(balance);
-    if (entitlement) await this.#applyEntitlement(entitlement);
+    this.#updateEntitlement((holder) => holder.recordReply(expiresAtMs, entitlement !== undefined));
+    if (entitlement) await this.#applyEntitlement(entitlement, expiresAtMs > 0);
   }
 
-  async #applyEntitlement(entitlement: Entitlement): Promise<void> {
-    if (entitlement.expiresAtMs <= (this.#entitlement?.expiresAtMs ?? 0)) return;
+  /** A quote's entitlement also replaces one of equal length, whose key the operator may have retired. */
+  async #applyEntitlement(entitlement: Entitlement, isQuoted = false): Promise<void> {
+    const gainMs = entitlement.expiresAtMs - (this.#entitlement?.expiresAtMs ?? 0);
+    if (gainMs < 0 || (gainMs === 0 && (!isQuoted || entitlement.token === this.#entitlement?.token))) return;
     await this.#session?.setEntitlement(entitlement.token);
-    this.#host.applyEntitlement((this.#entitlement = entitlement));
-    this.#host.emit("entitlement", entitlement);
+    this.#updateEntitlement((holder) => holder.setEntitlement((this.#entitlement = entitlement)));
+    // The device's clock may be fast, which a quote shows.
+    if (!isQuoted && !this.#host.entitlement.current) await this.getQuote().catch(() => undefined);
     // The purchase has succeeded even if it cannot be stored.
     await this.#storage?.saveEntitlement(entitlement).catch((error: unknown) => {
       this.#host.reportError(convertError(error, "wallet_unavailable"));

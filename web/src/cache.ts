@@ -61,9 +61,14 @@ export class PeerCache {
     if (last) await this.read([last], () => 0, new AbortController().signal).then(() => this.release([last]));
   }
 
-  close(): void {
-    this.#session = undefined;
+  /** Forgets the session. It knows chunks by their index, which means other bytes in another manifest. */
+  reset(): void {
+    this.#session = this.#sessionWaiting = undefined;
     this.#retained = [];
+  }
+
+  close(): void {
+    this.reset();
     this.#isClosed = true;
   }
 

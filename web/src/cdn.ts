@@ -1,7 +1,8 @@
 import type { Bytes } from "./crypto.js";
+import type { EntitlementHolder } from "./entitlement.js";
 import { ManifestUnavailableError, OriginError, TIMEOUT_STATUS } from "./errors.js";
 import { type HttpRequest, type HttpResponse, isSuccess, type PlayerRequest } from "./player.js";
-import type { Entitlement, Options } from "./types.js";
+import type { Options } from "./types.js";
 
 const MANIFEST_ATTEMPT_COUNT = 4;
 const MANIFEST_TIMEOUT_MS = 10_000;
@@ -14,39 +15,30 @@ const MAX_RETRY_AFTER_MS = 60_000;
 export class Cdn {
   readonly titleUrl: URL;
   readonly #options: Options;
-  #entitlement: Entitlement | undefined;
+  readonly #entitlement: EntitlementHolder;
+  /** The hosts that get the page's credentials. */
+  readonly #isTrusted: (url: URL) => boolean;
   /** Whether the CDN has refused a URL as written, and accepted it with the query of `titleUrl`. */
   #needsTitleQuery = false;
+  /** The kinds of request that the CDN has accepted with a query of their own. Status 0 is then no refusal. */
+  readonly #selfSignedKinds = new Set<PlayerRequest["kind"]>();
   /** Whether the CDN has refused a file of the manifest with that query, and accepted it without. */
   #refusesTitleQuery = false;
   /** The last response to a request for the manifest that had Retry-After. */
   #overload = { status: 0, untilMs: 0 };
 
-  constructor(options: Options) {
+  constructor(options: Options, entitlement: EntitlementHolder, isTrusted: (url: URL) => boolean) {
+    this.#entitlement = entitlement;
+    this.#isTrusted = isTrusted;
     this.#options = options;
     this.titleUrl = new URL(options.titleUrl, document.baseURI);
-  }
-
-  /** The entitlement to premium files, until it expires. */
-  get entitlement(): Entitlement | undefined {
-    return this.#entitlement && Date.now() < this.#entitlement.expiresAtMs ? this.#entitlement : undefined;
-  }
-
-  setEntitlement(entitlement: Entitlement): void {
-    this.#entitlement = entitlement;
-    const { entitlementIn, entitlementCookieDomain } = this.#options;
-    if (entitlementIn !== "cookie") return;
-    const attributes = `Path=/; Expires=${new Date(entitlement.expiresAtMs).toUTCString()}`;
-    const domain = entitlementCookieDomain ? `; Domain=${entitlementCookieDomain}` : "";
-    const secure = location.protocol === "https:" ? "; Secure" : "";
-    document.cookie = `chunkpay_entitlement=${entitlement.token}; ${attributes}${domain}${secure}`;
   }
 
   /** Sends `request` for a file of the title with the loader of `sender`. */
   async send(sender: PlayerRequest, request: HttpRequest, isPremium: boolean): Promise<HttpResponse> {
     const response = await this.#sendSigned(sender, request, isPremium);
     // A CDN may guard the whole directory of a premium rendition, which also holds its init section.
-    const mayNeedEntitlement = !isPremium && this.entitlement && [401, 403].includes(response.status);
+    const mayNeedEntitlement = !isPremium && this.#entitlement.current && [401, 403].includes(response.status);
     return mayNeedEntitlement ? this.#sendSigned(sender, request, true) : response;
   }
 
@@ -59,10 +51,13 @@ export class Cdn {
     const signedUrl = appendQuery(request.url, titleQuery);
     if (this.#needsTitleQuery) return sendTo(signedUrl);
     const response = await sendTo(request.url);
-    if (!isRefusal(response) || sender.signal.aborted) return response;
+    if (search && isSuccess(response)) this.#selfSignedKinds.add(sender.kind);
+    const isBroken = response.status === 0 && search !== "" && this.#selfSignedKinds.has(sender.kind);
+    if (!isRefusal(response) || isBroken || sender.signal.aborted) return response;
     const signedResponse = await sendTo(signedUrl);
     this.#needsTitleQuery ||= isSuccess(signedResponse);
-    return signedResponse;
+    // Status 0 may also be a broken connection, which the player retries. The copy has none of the refusal's details.
+    return response.status === 0 && isRefusal(signedResponse) ? { ...response } : signedResponse;
   }
 
   /** Returns a file of the manifest. After a few transient failures, it rejects with a ManifestUnavailableError. */
@@ -124,13 +119,19 @@ export class Cdn {
   }
 
   async #authorize(original: HttpRequest, isPremium: boolean): Promise<HttpRequest> {
-    const { credentials, prepareRequest, entitlementIn = "query" } = this.#options;
+    const { entitlementIn = "query" } = this.#options;
+    const { credentials, prepareRequest }: Partial<Options> = this.#isTrusted(new URL(original.url))
+      ? this.#options
+      : {};
     const request = { url: original.url, headers: { ...original.headers }, withCredentials: original.withCredentials };
     if (credentials) request.withCredentials = credentials === "include";
-    const token = isPremium && this.entitlement?.token;
+    const token = isPremium && this.#entitlement.current?.token;
     if (token && entitlementIn === "query") request.url = appendQuery(request.url, `entitlement=${token}`);
     if (token && entitlementIn === "header") request.headers["Chunkpay-Entitlement"] = token;
-    if (token && entitlementIn === "cookie") request.withCredentials = true;
+    if (token && entitlementIn === "cookie") {
+      this.#entitlement.writeCookie();
+      request.withCredentials = true;
+    }
     if (!prepareRequest) return request;
     const init = { headers: request.headers, credentials: request.withCredentials ? "include" : credentials } as const;
     const prepared = await prepareRequest(new Request(request.url, init));

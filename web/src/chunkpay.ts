@@ -8,6 +8,7 @@ import { addListener, createAbortController, isSupported } from "./compat.js";
 import { Connection } from "./connection.js";
 import { type CoreSession, type CoreStatus, type CoreSwarm, loadCore } from "./core.js";
 import type { Bytes } from "./crypto.js";
+import { deleteEntitlementCookies, EXPIRY_MARGIN_MS } from "./entitlement.js";
 import { convertError, ManifestUnavailableError } from "./errors.js";
 import { type LoaderHost, TitleLoader } from "./loader.js";
 import { PlaybackMonitor } from "./monitor.js";
@@ -73,8 +74,9 @@ export class Chunkpay {
     if (isSupported) await (await Connection.acquire(options)).starting;
   }
 
-  /** Closes the connection that the page keeps for its next title, as at a logout. It never rejects. */
+  /** Closes the connection that the page keeps for its next title, and deletes the entitlement's cookie, as at a logout. It never rejects. */
   static disconnect(): Promise<void> {
+    deleteEntitlementCookies();
     return Connection.closeIdle();
   }
 
@@ -87,7 +89,13 @@ export class Chunkpay {
     this.#cache = new PeerCache(() => (this.#swarm ? this.#startIfBuffered() : undefined));
     const loaderHost: LoaderHost = {
       cache: this.#cache,
-      handlePlayheadChange: () => this.#followMedia(),
+      signal: this.#lifetime.signal,
+      handleManifestChange: () => this.#restartSession(),
+      handlePlayheadChange: () => {
+        this.#followMedia();
+        // A hidden tab may have no tick for a minute.
+        this.#updateBitrateLimit();
+      },
       handleRenditionChange: () => this.#updateBitrateLimit(),
       reportError: (error) => this.#reportError(error),
     };
@@ -97,10 +105,8 @@ export class Chunkpay {
       signal: this.#lifetime.signal,
       getSession: () => this.#getSession(),
       getHandover: () => this.#handover,
-      applyEntitlement: (entitlement) => {
-        this.#loader.cdn.setEntitlement(entitlement);
-        this.#updateBitrateLimit();
-      },
+      entitlement: this.#loader.entitlement,
+      handleEntitlementChange: () => this.#updateBitrateLimit(),
       emit: (type, detail) => this.#emit(type, detail),
       reportError: (error) => this.#reportError(error),
     };
@@ -153,7 +159,7 @@ export class Chunkpay {
 
   /** The entitlement to premium renditions, until it expires. */
   get entitlement(): Entitlement | undefined {
-    return this.#loader.cdn.entitlement;
+    return this.#loader.entitlement.current;
   }
 
   /** Changes the given settings. Chunks in transit are completed and paid for. */
@@ -213,18 +219,35 @@ export class Chunkpay {
 
   async #getSession(): Promise<CoreSession> {
     this.#checkOpen();
-    this.#sessionStarting ??= this.#startSession().catch((error: unknown) => {
-      this.#sessionStarting = undefined;
-      throw error;
-    });
-    const session = await this.#sessionStarting;
+    const session = await (this.#sessionStarting ?? this.#trackStart(this.#startSession()));
     this.#checkOpen();
     return session;
   }
 
+  #trackStart(starting: Promise<CoreSession>): Promise<CoreSession> {
+    starting.catch(() => {
+      if (this.#sessionStarting === starting) this.#sessionStarting = undefined;
+    });
+    return (this.#sessionStarting = starting);
+  }
+
+  /** Replaces the session, which serves one manifest. */
+  #restartSession(): void {
+    const previous = this.#sessionStarting;
+    if (!previous || this.#lifetime.signal.aborted) return;
+    this.#session = undefined;
+    this.#cache.reset();
+    this.#account.stop();
+    const restart = async () => {
+      void (await previous.catch(() => undefined))?.close();
+      return this.#startSession();
+    };
+    this.#backgroundStart = this.#trackStart(restart()).catch((error: unknown) => this.#reportError(error));
+  }
+
   /** Starting the module occupies the page's thread, so it follows the first frame (journal/browser-startup.md). */
   #startInBackground(): Promise<unknown> {
-    if (this.#isStartDeferred && this.#loader.hasManifest)
+    if (this.#isStartDeferred && this.#loader.manifest)
       [this.#backgroundStart, this.#isStartDeferred] = [undefined, false];
     return (this.#backgroundStart ??= this.#getSession().catch((error: unknown) => {
       this.#isStartDeferred = error instanceof ManifestUnavailableError;
@@ -246,8 +269,13 @@ export class Chunkpay {
   }
 
   async #startSession(): Promise<CoreSession> {
-    const [manifest] = await Promise.all([this.#loader.loadManifest(), loadCore(this.#options.wasmUrl)]);
+    const { signal } = this.#lifetime;
     this.#checkOpen();
+    // `close` waits for this function, and a download may hang.
+    const closing = new Promise<void>((resolve) => signal.addEventListener("abort", () => resolve()));
+    await Promise.race([Promise.all([this.#loader.loadManifest(), loadCore(this.#options.wasmUrl)]), closing]);
+    const { manifest } = this.#loader;
+    if (signal.aborted || !manifest) throw new ChunkpayError("closed", "this Chunkpay is closed");
     const session = await this.#account.openSession({
       title: this.#options.title,
       publisherKeys: this.#publisherKeys,
@@ -255,10 +283,11 @@ export class Chunkpay {
       settings: convertSettings(this.#settings),
       swarm: this.#swarm,
     });
+    if (manifest !== this.#loader.manifest) return session;
     // Without the playhead, the peer would take the chunks after the retained ones for urgent.
     this.#sendPlayhead(session);
     await this.#cache.start(session);
-    if (this.#lifetime.signal.aborted) return session;
+    if (this.#lifetime.signal.aborted || manifest !== this.#loader.manifest) return session;
     this.#session = session;
     this.updateSettings({});
     this.#account.start(session);
@@ -307,14 +336,18 @@ export class Chunkpay {
   }
 
   #updateBitrateLimit(): void {
-    const { premiumBitsPerSecond } = this.#loader;
-    const locked = this.entitlement || premiumBitsPerSecond === Infinity ? undefined : premiumBitsPerSecond;
+    const { entitlement, premiumBitsPerSecond } = this.#loader;
+    const locked =
+      entitlement.remainingMs > EXPIRY_MARGIN_MS || premiumBitsPerSecond === Infinity
+        ? undefined
+        : premiumBitsPerSecond;
     if (locked !== this.#lockedBitsPerSecond) this.#player?.limitBitrate((this.#lockedBitsPerSecond = locked));
   }
 
   #runTick(): void {
     this.#followMedia();
     this.#updateBitrateLimit();
+    if (this.#loader.entitlement.takeDueCheck()) this.#account.refreshEntitlement();
     const [session, { meter, timeline }] = [this.#session, this.#loader];
     if (!session) {
       // A page may create the next title early. That one waits for the connection of the current title.
@@ -331,7 +364,7 @@ export class Chunkpay {
   #recordStatus(status: CoreStatus): void {
     const { statistics, balance } = status;
     this.#cache.recordStatus(status);
-    this.#emit("statistics", { ...statistics, lost: statistics.lost + this.#account.earlierLoss });
+    this.#emit("statistics", statistics);
     if (balance) this.#account.recordBalance(balance);
   }
 
@@ -340,7 +373,11 @@ export class Chunkpay {
   }
 
   #reportError(error: unknown): void {
-    if (!this.#lifetime.signal.aborted) this.#emit("error", convertError(error));
+    if (this.#lifetime.signal.aborted) return;
+    const converted = convertError(error);
+    this.#emit("error", converted);
+    // The operator may have retired the key that signed the entitlement, or the device's clock may be slow.
+    if (["origin_forbidden", "unknown_key"].includes(converted.code) && this.entitlement) this.#account.handleRefusal();
   }
 
   /** Listeners run in a microtask, so never inside a call from the WebAssembly module. */

@@ -18,8 +18,8 @@ export interface ConnectionUser extends SpendObserver {
   getHandover(): Promise<unknown> | undefined;
   /** The page has become visible again. */
   handleReturn(): void;
-  /** The tokens of a wallet that an earlier page left are redeemed, except for `lost` micro-credits. */
-  handleRedemption(lost: number): void;
+  /** `offsetMs` is the gateways' time minus the device's. */
+  handleClockOffset(offsetMs: number): void;
   reportError(error: unknown): void;
 }
 
@@ -51,8 +51,8 @@ export class Connection {
   #stopFollowingPage: (() => void) | undefined;
   #idleTimer: number | undefined;
   #hasLoginToken = false;
-  /** The micro-credits that earlier pages have lost, and that wait for the next user. */
-  #unreportedLoss = 0;
+  #isWalletStored = true;
+  #clockOffsetMs: number | undefined;
   #closing: Promise<void> | undefined;
 
   /** Returns a connection that no title uses, and gives it to `user`. Without a user, it is kept for the next one. */
@@ -115,8 +115,7 @@ export class Connection {
     if (user) {
       this.#unreportedErrors.forEach((error) => user.reportError(error));
       this.#unreportedErrors.clear();
-      if (this.#unreportedLoss > 0) user.handleRedemption(this.#unreportedLoss);
-      this.#unreportedLoss = 0;
+      if (this.#clockOffsetMs !== undefined) user.handleClockOffset(this.#clockOffsetMs);
     } else {
       this.#idleTimer = setTimeout(() => void this.#close(), IDLE_TIMEOUT_MS);
     }
@@ -131,6 +130,10 @@ export class Connection {
     };
     const core = await this.module.connect(swarm, this.#wallet, {
       handleLogin: () => this.#drainer?.start(),
+      handleClockOffset: (offsetMs) => {
+        this.#clockOffsetMs = offsetMs;
+        void Promise.resolve().then(() => this.#user?.handleClockOffset(offsetMs));
+      },
       handleAccountChange: () => this.#handleAccountChange(),
     });
     this.#stopFollowingPage = followPageLifecycle(core, () => this.#user?.handleReturn());
@@ -145,7 +148,8 @@ export class Connection {
         // Between titles the viewer may have logged out.
         isActive: () => this.#user !== undefined,
         spendObserver: observer,
-        handleRedemption: (lost) => (this.#user ? this.#user.handleRedemption(lost) : (this.#unreportedLoss += lost)),
+        // Tokens must not move into a wallet in memory.
+        adoptWallet: this.#isWalletStored ? (wallet, signal) => core.adoptWallet(wallet, signal) : undefined,
         reportError: (error) => this.#reportError(error),
       });
     this.#drainer?.start();
@@ -187,6 +191,7 @@ export class Connection {
         (wallet) => wallet.unlock(),
         () => undefined,
       );
+      this.#isWalletStored = false;
       return createMemoryWallet();
     }
   }
@@ -199,7 +204,8 @@ export class Connection {
 
   async #stop(): Promise<void> {
     const started = await this.starting.catch(() => undefined);
-    await Promise.all([started?.core.close(), started?.drainer?.close()]);
+    await started?.drainer?.close();
+    await started?.core.close();
     this.#stopFollowingPage?.();
     this.#wallet?.unlock();
     this.#storage?.close();

@@ -11,7 +11,7 @@ export interface Core {
   openSeeder(options: CoreSeederOptions): Promise<CoreSeeder>;
   /** Reads a wallet without a connection. It rejects if the wallet is damaged, or of a later release. */
   inspectWallet(swarm: CoreSwarm, wallet: CoreWallet): Promise<WalletState>;
-  /** Tries for up to 20 s, or until `signal` aborts, to redeem the tokens of a wallet that no session uses. */
+  /** Tries for up to 20 s, or until `signal` aborts, to settle a free wallet on a connection of its own. */
   drainWallet(swarm: CoreSwarm, wallet: CoreWallet, resumesSpend: boolean, signal: AbortSignal): Promise<DrainResult>;
 }
 
@@ -48,6 +48,8 @@ export interface CoreSwarm {
 /** No method may throw. */
 export interface CoreConnectionObserver {
   handleLogin(): void;
+  /** `offsetMs` is the gateways' time minus the device's, from each ticket. */
+  handleClockOffset(offsetMs: number): void;
   /** A login was of another account than the first, which has ended the connection. */
   handleAccountChange(): void;
 }
@@ -82,6 +84,8 @@ export interface CoreConnection {
   getPendingSpend(): Promise<Order | null>;
   resumeSpend(): Promise<Spent>;
   redeem(): Promise<void>;
+  /** Moves the tokens of a wallet that no session uses into this one's. It waits for the first login for up to 20 s. */
+  adoptWallet(wallet: CoreWallet, signal: AbortSignal): Promise<DrainResult>;
   /** Ends every pair, and has written the final redemptions by the time that it returns its promise. */
   suspend(): Promise<void>;
   resume(): Promise<void>;
@@ -116,15 +120,13 @@ export interface WalletState {
   hasTokens: boolean;
 }
 
-/** The state of a wallet after an attempt to drain it. */
-export interface DrainResult extends WalletState {
+/** The outcome of an attempt on a wallet, whose `contents` then show what is left. */
+export interface DrainResult {
   /** If the spend was resumed, either `spent` or `error` is set. */
   spent?: Spent;
   error?: CoreError;
   /** Whether the login was of another account than the wallet's. */
   isOfOtherAccount: boolean;
-  /** The micro-credits of the tokens that the ledger refused permanently. */
-  lost: number;
 }
 
 /** The arguments of the module's `openSeeder`. */
@@ -189,16 +191,30 @@ function getDefaultUrl(): URL {
     : new URL("chunkpay.wasm", scriptUrl || document.baseURI);
 }
 
+/** It rejects with a TypeError after a network error. */
+async function instantiateModule(
+  url: string | URL,
+  cache: RequestCache,
+  imports: WebAssembly.Imports,
+): Promise<WebAssembly.Instance> {
+  const response = await fetch(url, { cache });
+  if (!response.ok) throw new Error(`${response.url} returned HTTP status ${response.status}`);
+  // Only streaming compilation uses the browser's cache of compiled code, and it requires this media type.
+  const { instance } = await (response.headers.get("Content-Type") === "application/wasm"
+    ? WebAssembly.instantiateStreaming(response, imports)
+    : WebAssembly.instantiate(await response.arrayBuffer(), imports));
+  return instance;
+}
+
 async function startCore(url: string | URL = getDefaultUrl()): Promise<Core> {
   // Go's runtime throws when it is evaluated on a platform that lacks what it needs.
   await import("go-wasm-runtime");
-  const response = await fetch(url);
-  if (!response.ok) throw new Error(`${response.url} returned HTTP status ${response.status}`);
   const go = new Go();
-  // Only streaming compilation uses the browser's cache of compiled code, and it requires this media type.
-  const { instance } = await (response.headers.get("Content-Type") === "application/wasm"
-    ? WebAssembly.instantiateStreaming(response, go.importObject)
-    : WebAssembly.instantiate(await response.arrayBuffer(), go.importObject));
+  // A download also fails if the browser cannot write it to its cache, as when two tabs start together.
+  const instance = await instantiateModule(url, "default", go.importObject).catch((error: unknown) => {
+    if (!(error instanceof TypeError)) throw error;
+    return instantiateModule(url, "no-store", go.importObject);
+  });
   const callbackName = "__chunkpayCoreReady";
   go.argv = ["chunkpay", callbackName];
   try {

@@ -1,6 +1,6 @@
 // The owner of the wallets that no connection uses: those of closed tabs, of closed connections and of a Seeder's
-// earlier titles. It redeems their tokens, completes their spends, and then deletes them.
-import type { Core, CoreSwarm, DrainResult, WalletState } from "./core.js";
+// earlier titles. It passes on or redeems their tokens, completes their spends, and then deletes them.
+import type { Core, CoreConnection, CoreSwarm, DrainResult, WalletState } from "./core.js";
 import { convertError } from "./errors.js";
 import { Spender, type SpendObserver } from "./spends.js";
 import { type AccountStorage, applyStorageTimeout, type StoredWallet } from "./storage.js";
@@ -15,7 +15,8 @@ export interface DrainerHost {
   isActive(): boolean;
   /** Without it, spends are left to a page that can report them. */
   spendObserver?: SpendObserver;
-  handleRedemption?(lost: number): void;
+  /** Without it, a wallet's tokens are redeemed on a further connection. */
+  adoptWallet?: CoreConnection["adoptWallet"];
   reportError(error: ChunkpayError): void;
 }
 
@@ -53,8 +54,8 @@ export class WalletDrainer {
     this.#passing ??= this.#runPasses();
   }
 
-  /** Resolves once no wallet that this page can settle has tokens. */
-  async redeem(): Promise<void> {
+  /** Resolves once the tokens of every wallet that this page can settle are adopted or redeemed. */
+  async collectTokens(): Promise<void> {
     await this.#scanWallets();
     for (const entry of [...this.#entries]) {
       await this.#redeemTokens(entry);
@@ -88,12 +89,11 @@ export class WalletDrainer {
       this.#isPassDue = false;
       await this.#scanWallets();
       for (const entry of [...this.#entries]) {
+        await this.#redeemTokens(entry).catch(() => undefined);
         if (entry.spender?.isPending && this.host.isActive()) {
           // The event `spend` reports the outcome. Only a timeout has waited, so that any other repeat would spin.
           const failure = await entry.spender.resumeSpend().then(() => undefined, convertError);
           this.#isPassDue ||= failure?.code === "timeout";
-        } else {
-          await this.#redeemTokens(entry).catch(() => undefined);
         }
       }
     }
@@ -150,8 +150,11 @@ export class WalletDrainer {
     const attempt = this.#attempting.then(async () => {
       const { wallet, state } = entry;
       if (signal.aborted || !this.#entries.has(entry) || !(resumesSpend || state.hasTokens)) return undefined;
-      const result = (entry.state = await this.module.drainWallet(this.host.getSwarm(), wallet, resumesSpend, signal));
-      if (result.lost > 0 || (state.hasTokens && !result.hasTokens)) this.host.handleRedemption?.(result.lost);
+      const { adoptWallet } = this.host;
+      const result = await (adoptWallet && !resumesSpend
+        ? adoptWallet(wallet, signal)
+        : this.module.drainWallet(this.host.getSwarm(), wallet, resumesSpend, signal));
+      entry.state = await this.module.inspectWallet(this.host.getSwarm(), wallet);
       await (result.isOfOtherAccount ? this.#releaseForeignWallet(entry) : this.#releaseIfSettled(entry));
       return result;
     });

@@ -4,10 +4,11 @@ import { AdvertUrls } from "./adverts.js";
 import type { PeerCache } from "./cache.js";
 import { Cdn } from "./cdn.js";
 import type { Bytes } from "./crypto.js";
+import { EntitlementHolder, EXPIRY_MARGIN_MS } from "./entitlement.js";
 import { convertError, ManifestUnavailableError, OriginError } from "./errors.js";
 import { removeUnlistedInterstitials } from "./interstitials.js";
 import { listSuffixes, TitleLocations } from "./locations.js";
-import { decodeText, Manifest, verifyChunk } from "./manifest.js";
+import { decodeText, getDirectory, Manifest, verifyFile } from "./manifest.js";
 import { OriginMeter } from "./meter.js";
 import {
   type ByteRange,
@@ -23,9 +24,9 @@ import { Timeline } from "./timeline.js";
 import { ChunkpayError, type Options } from "./types.js";
 
 const WHOLE_FILE = { start: 0, end: Infinity };
-/** The longest that a player's request waits for an unavailable file of the manifest. It exceeds any Retry-After that is obeyed. */
-const MANIFEST_OUTAGE_TIMEOUT_MS = 120_000;
 const MANIFEST_OUTAGE_RETRY_DELAY_MS = 1000;
+/** Matches a line of an HLS playlist that is a relative path. */
+const RELATIVE_URI_PATTERN = /^[^#\s/<][^:?\n]*(\?|$)/m;
 /** The longest URI in an error message. One with the scheme `data` may have any length. */
 const MAX_URI_LENGTH = 1000;
 /** The status that a player gets for each code. Players retry after 502, which every other code becomes. */
@@ -34,6 +35,10 @@ const STATUSES_BY_CODE: Partial<Record<string, number>> = { not_listed: 404 };
 /** What a {@link TitleLoader} needs from its owner. */
 export interface LoaderHost {
   readonly cache: PeerCache;
+  /** Aborts when the owner closes. */
+  readonly signal: AbortSignal;
+  /** A later publication has replaced the manifest, which happens only before the player has a playlist. */
+  handleManifestChange(): void;
   handlePlayheadChange(): void;
   handleRenditionChange(): void;
   reportError(error: unknown): void;
@@ -41,6 +46,7 @@ export interface LoaderHost {
 
 export class TitleLoader {
   readonly cdn: Cdn;
+  readonly entitlement: EntitlementHolder;
   readonly meter = new OriginMeter();
   readonly timeline = new Timeline();
   /** The lowest declared bit rate of a premium video rendition. */
@@ -66,14 +72,15 @@ export class TitleLoader {
     this.#host = host;
     this.#options = options;
     this.#publisherKeys = publisherKeys;
-    this.cdn = new Cdn(options);
+    this.entitlement = new EntitlementHolder(options);
+    this.cdn = new Cdn(options, this.entitlement, (url) => this.#locations.isTrusted(url));
     const { advertHosts = [], mapUrl } = options.rewrittenPlaylists ?? {};
     this.#locations = new TitleLocations(this.cdn.titleUrl, advertHosts, mapUrl);
     this.#assembler = new SegmentAssembler(host.cache);
   }
 
-  get hasManifest(): boolean {
-    return this.#manifest !== undefined;
+  get manifest(): Manifest | undefined {
+    return this.#manifest;
   }
 
   loadManifest(): Promise<Manifest> {
@@ -85,8 +92,12 @@ export class TitleLoader {
       this.#isManifestStale,
     ).then(
       (manifest) => {
+        const previous = this.#manifest;
+        if (previous && (this.#hasPlaylist || previous.isSamePublication(manifest))) return previous;
         for (const base of manifest.baseUrls) this.#locations.addBase(new URL(base, this.cdn.titleUrl));
-        return (this.#manifest = manifest);
+        this.#manifest = manifest;
+        if (previous) this.#host.handleManifestChange();
+        return manifest;
       },
       (error: unknown) => {
         this.#manifestLoading = undefined;
@@ -135,13 +146,11 @@ export class TitleLoader {
 
   /** Runs `verify` until the manifest is available. A player does not know of its files, so their outage must not use up its retries. */
   async #retryDuringOutage<Result>({ signal }: PlayerRequest, verify: () => Promise<Result>): Promise<Result> {
-    const deadlineMs = performance.now() + MANIFEST_OUTAGE_TIMEOUT_MS;
     for (;;) {
       try {
         return await verify();
       } catch (error) {
-        if (!(error instanceof ManifestUnavailableError) || signal.aborted || performance.now() >= deadlineMs)
-          throw error;
+        if (!(error instanceof ManifestUnavailableError) || signal.aborted || this.#host.signal.aborted) throw error;
         this.#host.reportError(error);
         await new Promise((resolve) => setTimeout(resolve, MANIFEST_OUTAGE_RETRY_DELAY_MS));
       }
@@ -163,8 +172,12 @@ export class TitleLoader {
     const response = await this.#send(request);
     if (!isSuccess(response)) return response;
     const manifest = await this.#retryDuringOutage(request, async () => {
-      if (!this.#options.rewrittenPlaylists) await this.#verifyPlaylist(request, response);
-      return this.loadManifest();
+      for (;;) {
+        const manifest = await this.loadManifest();
+        if (!this.#options.rewrittenPlaylists) await this.#verifyPlaylist(request, response);
+        // The failure of a concurrent request may have replaced it.
+        if (manifest === this.#manifest) return manifest;
+      }
     });
     if (!this.#hasPlaylist && manifest.hasPremiumTrack) this.#findPremiumBitrate(manifest, url, response);
     this.#hasPlaylist = true;
@@ -195,18 +208,25 @@ export class TitleLoader {
     }
     const chunks = listed ?? (await this.#findChunks(listSuffixes(url), WHOLE_FILE));
     if (!chunks) throw this.#createUnlistedError(url);
-    const data = new Uint8Array(response.data);
-    // The last chunk takes the rest, so that appended text is detected.
-    const getPart = (index: number) => data.subarray(chunks[index]?.offset, chunks[index + 1]?.offset);
-    await this.#watchIntegrity(request, Promise.all(chunks.map((chunk, index) => verifyChunk(chunk, getPart(index)))));
+    await this.#watchIntegrity(request, verifyFile(chunks, new Uint8Array(response.data)));
     const responseUrl = new URL(response.url);
+    if (RELATIVE_URI_PATTERN.test(text)) this.#checkRedirect(responseUrl, chunks[0].path);
     const titleUrls = (this.#manifest?.baseUrls ?? []).map((base) => new URL(base, responseUrl));
     this.#adverts.addSignedPlaylist(text, responseUrl, titleUrls);
     // Any other directory may hold another title with an equal playlist, whose segments must not come from the cache.
     if (!listed && !mayBeNewLocation) return;
+    if (!this.#hasPlaylist) this.#locations.trustHost(url);
+    if (this.#locations.isTrusted(url)) this.#locations.trustHost(responseUrl);
     for (const location of [url, responseUrl]) this.#locations.addFile(location, chunks[0].path);
     this.#locations.addNamedHosts(text);
     if (text.includes("#EXT-X-CONTENT-STEERING:")) this.#steeredPlaylist = text;
+  }
+
+  /** In the directory of another rendition, the relative URIs of the playlist `path` would name that one's segments. */
+  #checkRedirect(responseUrl: URL, path: string): void {
+    const directory = getDirectory(this.#locations.listPaths(responseUrl)[0] ?? path);
+    if (directory !== getDirectory(path) && this.#manifest?.hasPlaylistIn(directory))
+      throw new ChunkpayError("integrity", `${path} was loaded from the directory "${directory}" of another rendition`);
   }
 
   #findPremiumBitrate(manifest: Manifest, url: URL, response: HttpResponse): void {
@@ -258,13 +278,24 @@ export class TitleLoader {
     this.#host.handlePlayheadChange();
     // Init sections and indexes come only from the origin.
     const canWait = chunks[0].track.kind !== "auxiliary";
-    const parts = await this.#host.cache.read(chunks, canWait ? getSlackSeconds : () => 0, request.signal);
+    // The origin must still accept the entitlement after the wait.
+    const getLimitSeconds = () =>
+      !canWait
+        ? 0
+        : chunks[0].track.isPremium && this.entitlement.current
+          ? (this.entitlement.remainingMs - EXPIRY_MARGIN_MS) / 1000
+          : Infinity;
+    const parts = await this.#host.cache.read(
+      chunks,
+      () => Math.min(getSlackSeconds(), getLimitSeconds()),
+      request.signal,
+    );
     return this.#watchIntegrity(request, this.#assembler.assemble(request, chunks, parts, send));
   }
 
   async #needsEntitlement(paths: string[]): Promise<boolean> {
     const manifest = this.#manifest;
-    if (!manifest || !this.cdn.entitlement) return false;
+    if (!manifest || !this.entitlement.current) return false;
     const answers = await Promise.all(paths.map((path) => manifest.isPremiumFile(path).catch(() => false)));
     return answers.includes(true);
   }

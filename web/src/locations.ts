@@ -14,6 +14,8 @@ export class TitleLocations {
   readonly #bases: Base[] = [];
   /** The hosts that signed playlists or the page name. Those of the title are among the bases as well. */
   readonly #namedHosts: Set<string>;
+  /** The hosts that the page or the manifest names as the title's, and those to which they redirect. */
+  readonly #trustedHosts = new Set<string>();
 
   constructor(
     titleUrl: URL,
@@ -27,6 +29,11 @@ export class TitleLocations {
   /** Adds the directory of `url` as a location of the title. */
   addBase(url: URL): void {
     this.addFile(url, "");
+    this.trustHost(url);
+  }
+
+  trustHost(url: URL): void {
+    this.#trustedHosts.add(url.host);
   }
 
   /** Records that the playlist `path` is at `url`, so that its relative URIs are recognized, even after a redirect. */
@@ -63,9 +70,14 @@ export class TitleLocations {
     return [...new Set(paths)];
   }
 
-  /** Whether the host of `url` is known to serve the title, so that it may receive the page's CDN credentials. */
+  /** Whether the host of `url` is known to serve the title. */
   isTitleHost(url: URL): boolean {
     return this.#bases.some((base) => base.host === url.host) || this.mapUrl?.(url) !== undefined;
+  }
+
+  /** Whether `url` may receive the page's CDN credentials. Any host that a steering manifest names can serve the title. */
+  isTrusted(url: URL): boolean {
+    return this.#trustedHosts.has(url.host) || this.mapUrl?.(url) !== undefined;
   }
 }
 

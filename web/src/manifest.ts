@@ -103,6 +103,10 @@ export class Manifest {
       .map(({ name }) => name.slice(BASE_PREFIX.length));
   }
 
+  isSamePublication(other: Manifest): boolean {
+    return areEqual(this.root, other.root);
+  }
+
   get hasPremiumTrack(): boolean {
     return this.tracks.some((track) => track.isPremium);
   }
@@ -110,6 +114,11 @@ export class Manifest {
   /** `name` is the path of a media playlist, "MPD_PATH#ID" or "MPD_PATH#ID period=NUMBER". */
   isPremiumTrack(name: string): boolean {
     return this.tracks.some((track) => track.isPremium && track.name === name);
+  }
+
+  /** Whether a media playlist is in `directory`, which is empty or ends with "/". */
+  hasPlaylistIn(directory: string): boolean {
+    return this.tracks.some(({ name, kind }) => kind !== "auxiliary" && getDirectory(name) === directory);
   }
 
   /** Whether any byte of the file `path` is in a premium track. */
@@ -134,7 +143,7 @@ export class Manifest {
     return (await this.#loadPage(page)).data;
   }
 
-  /** Returns the consecutive chunks that cover the part of `range` inside the file `path`, or none if it is unlisted. */
+  /** Returns the chunks, which may overlap, that cover the part of `range` inside the file `path`, or none if it is unlisted. */
   async findChunks(path: string, range: ByteRange): Promise<Chunk[]> {
     const chunks: Chunk[] = [];
     for (let offset = range.start; offset < Math.min(range.end, chunks[0]?.fileSize ?? Infinity);) {
@@ -194,6 +203,19 @@ export async function verifyChunk({ path, offset, size, hash }: Chunk, data: Byt
       `${path}, ${size} bytes at offset ${offset}, does not match the signed manifest`,
     );
   }
+}
+
+/** Rejects unless `data` is the file that `chunks` cover. */
+export async function verifyFile(chunks: [Chunk, ...Chunk[]], data: Bytes): Promise<void> {
+  const { path, fileSize } = chunks[0];
+  if (data.length !== fileSize)
+    throw new ChunkpayError("integrity", `${path} has ${data.length} bytes, and ${fileSize} in the signed manifest`);
+  await Promise.all(chunks.map((chunk) => verifyChunk(chunk, data.subarray(chunk.offset, chunk.offset + chunk.size))));
+}
+
+/** Returns `path` without its file name. */
+export function getDirectory(path: string): string {
+  return path.replace(/[^/]*$/, "");
 }
 
 /** Decodes UTF-8, and removes a byte order mark. */

@@ -110,8 +110,10 @@ export interface Statistics {
   spent: number;
   /** Micro-credits earned after fees and losses. They reach the balance within a minute. */
   earned: number;
-  /** Micro-credits of earnings that the ledger refused permanently, such as those that expired offline. */
+  /** Micro-credits of earnings that the ledger refused permanently, as after a restore. */
   lost: number;
+  /** Micro-credits of earnings whose tokens expired offline. They were credited only if their payer submitted them. */
+  unknown: number;
 }
 
 /** An account's acknowledged balance, in micro-credits. */
@@ -185,6 +187,9 @@ export interface SeederStatistics {
   downloaderCount: number;
   /** Micro-credits earned after fees. */
   earned: number;
+  /** As in {@link Statistics}. */
+  lost: number;
+  unknown: number;
 }
 
 /** An error with a stable code. */

@@ -149,6 +149,23 @@ describe("a page's connection", { skip: findSkipReason("chrome"), concurrency: 4
     assert.deepEqual([proxy.requests, viewer.state.errors], [Array(4).fill("/v1/connect"), []]);
   });
 
+  test("a title renews the token of a connection that has not yet logged in, if that lacks the title", async (t) => {
+    const { proxy, viewer } = await createProxiedViewer(t, { title: "alone", connectsFirst: true });
+    restrictToProxy({ proxy, viewer });
+    const { swarm } = viewer.config.options;
+    swarm.earlyToken = (await site.cluster.run("login-token", viewer.account, "--titles", "capped")).token;
+    proxy.setDown(true);
+    await viewer.open(browser);
+    await waitUntil(
+      "it has dialed",
+      () => proxy.requests.length > 0 && viewer.page.evaluate(() => !!window.startPlayback),
+    );
+    await viewer.page.evaluate(() => window.startPlayback());
+    await viewer.waitUntil("its session has started", ({ statistics }) => statistics);
+    proxy.setDown(false);
+    await waitUntil("it sends the title's token", () => proxy.frames.some(({ data }) => data.includes(swarm.token)));
+  });
+
   test("the upload cap limits the bytes that a page sends", async (t) => {
     const capBitsPerSecond = 1_000_000;
     const uploader = await openViewer(t, describeUploader("capped", { uploadBitsPerSecond: capBitsPerSecond }));

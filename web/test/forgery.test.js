@@ -1,7 +1,7 @@
 // Each player on each form of title, behind a CDN that forges media, also for paths and ranges that the title lacks.
 // A forged file is playable and holds a marker, which the page looks for in all that reaches the decoder.
 import assert from "node:assert/strict";
-import { readFile } from "node:fs/promises";
+import { cp, readFile, writeFile } from "node:fs/promises";
 import { availableParallelism } from "node:os";
 import { basename, join } from "node:path";
 import { after, before, describe, test } from "node:test";
@@ -225,6 +225,29 @@ describe(
         await viewer.open(browser)
       ).waitUntil("it plays or fails", (state) => state.videoHeight || state.fatalErrors.length);
       assert.equal(viewer.state.videoHeight, 0);
+    });
+
+    addTests("a redirect into the directory of another rendition", HLS_PLAYERS, {}, async (viewer) => {
+      const title = join(site.cluster.directory, viewer.account);
+      const copyRendition = (form, name) =>
+        encodeTitle(form).then((path) => cp(path, join(title, name), { recursive: true }));
+      await Promise.all([copyRendition("short", "main"), copyRendition("advert", "other")]);
+      const variants = ["main", "other"].map(
+        (name, index) => `#EXT-X-STREAM-INF:BANDWIDTH=${1000 * 1e6 ** index}\n${name}/media_0.m3u8\n`,
+      );
+      await writeFile(join(title, "master.m3u8"), `#EXTM3U\n${variants.join("")}`);
+      await site.cluster.publish(title, viewer.account);
+      [viewer.config.url, viewer.config.options.title] = [
+        viewer.config.url.replace("short", viewer.account),
+        viewer.account,
+      ];
+      viewer.cdn.intercept = ({ path }) =>
+        path.endsWith("main/media_0.m3u8")
+          ? { status: 302, headers: { Location: "../other/moved.m3u8" } }
+          : { path: path.replace("other/moved", "main/media_0") };
+      await viewer.open(browser);
+      await viewer.waitUntil("it reports an error", ({ errors }) => errors.length > 0);
+      assert.match(viewer.state.errors[0].message, /another rendition/);
     });
 
     const isAdvertShown = ({ videoHeight }) => videoHeight === ADVERT_HEIGHT;

@@ -117,4 +117,30 @@ describe("a page's Seeder", { skip: findSkipReason("chrome") }, () => {
     await waitUntil("the premiere is fetched", async () => (await getStatistics(page)).fetchedBytes > 0);
     await expectEarnings(page, "bob");
   });
+
+  test("gives a player of the page the chunks that it holds", async () => {
+    const page = await openSeeder("carol", { serveEarlierTitles: true });
+    const playTitle = () =>
+      page.evaluate(async () => {
+        const { library, options, Hls } = window;
+        const chunkpay = new library.Chunkpay({ ...options, title: "sample", titleUrl: `${options.titlesUrl}sample/` });
+        await chunkpay.getBalance();
+        const hls = new Hls({ ...chunkpay.hlsConfig, maxBufferLength: 20, maxMaxBufferLength: 20 });
+        chunkpay.attach(hls);
+        hls.loadSource(`${options.titlesUrl}sample/480p/index.m3u8`);
+        hls.attachMedia(document.querySelector("video"));
+        while (!(hls.mainForwardBufferInfo?.end >= 19)) await new Promise((resolve) => setTimeout(resolve, 100));
+        hls.destroy();
+        await chunkpay.close();
+      });
+    await playTitle();
+    const paths = [];
+    page.on("request", (request) => paths.push(new URL(request.url()).pathname));
+    await playTitle();
+    assert.deepEqual(
+      paths.filter((path) => /segment[0-7]\.m4s/.test(path)),
+      [],
+    );
+    await page.close();
+  });
 });

@@ -106,8 +106,21 @@ describe("the player page's status", { skip: findSkipReason("chrome") }, () => {
     await waitForText(await openPage(t, "?account=old", removeModule), /no peer module/);
     await cluster.grantAllowance("suspect");
     const page = await openPage(t, "?account=suspect");
+    await page.waitForFunction(() => !window["buy-quality"].disabled);
+    await page.evaluate(() => {
+      window.shownTexts = [];
+      const recordText = () => window.shownTexts.push(window.explanation.textContent, window.purchase.textContent);
+      new MutationObserver(recordText).observe(document.body, { childList: true, subtree: true });
+    });
+    await cluster.run("grant-quality", "suspect", "1h", "--reference", "gift");
+    await page.waitForFunction(() => window.purchase.textContent !== "");
     await cluster.run("freeze", "suspect");
     await waitForText(page, /account frozen/);
+    const shownTexts = await page.evaluate(() => window.shownTexts);
+    assert.deepEqual(
+      shownTexts.filter((text) => /operator has switched|purchase has just/.test(text)),
+      [],
+    );
   });
 
   test("names blocked WebRTC while another viewer uploads", async (t) => {

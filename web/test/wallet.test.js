@@ -278,7 +278,7 @@ describe("the wallets of a browser", { skip: findSkipReason("chrome"), concurren
 
   test("two tabs of one account earn in one swarm, and one buys premium for both from those earnings", async (t) => {
     const device = await createDevice(t, { form: "ladder", flags: ["--premium", "media_2.m3u8"] });
-    const tabs = await Promise.all([0, 1].map(() => openUploader(device, HIGH_ESTIMATE)));
+    const tabs = [await openUploader(device, HIGH_ESTIMATE), await openUploader(device, HIGH_ESTIMATE)];
     const payerConfig = { title: device.account, isFunded: true, bufferSeconds: 10, ...HIGH_ESTIMATE };
     const payers = await Promise.all([0, 1].map(async () => (await site.createViewer(payerConfig)).open(browser)));
     const sumEarnings = () => tabs[0].state.statistics.earned + tabs[1].state.statistics.earned;

@@ -5,18 +5,22 @@ import (
 	"syscall/js"
 
 	"github.com/novellastream/chunkpay/internal/viewer/jsbridge"
+	"github.com/novellastream/chunkpay/manifest"
 )
 
 // readChunks implements CoreSession.readChunks.
 func (s *session) readChunks(arguments []js.Value) (any, error) {
 	ids := convertArray(arguments[0], decodeKey)
-	ctx, release := newSignalContext(arguments[1])
+	ctx, release := newSignalContext(context.Background(), arguments[1])
 	defer release()
 	// The page has these pages already. Loading them first lets a read that may not wait find a cached chunk.
-	for _, id := range ids {
-		if _, err := s.Title.LoadChunk(context.Background(), id); err != nil {
+	sizes := make([]int, len(ids))
+	for index, id := range ids {
+		chunk, err := s.Title.LoadChunk(context.Background(), id)
+		if err != nil {
 			return nil, err
 		}
+		sizes[index] = int(chunk.Size)
 	}
 	parts := make([]any, len(ids))
 	isWaiting := true
@@ -26,10 +30,22 @@ func (s *session) readChunks(arguments []js.Value) (any, error) {
 		if isWaiting = isWaiting && s.Peer.WaitForChunk(ctx, id) == nil; !isWaiting {
 			s.Peer.ReserveChunk(id)
 		}
-		// The store's arrays never change, so the page may read them.
-		parts[index] = s.store.chunks.Call("get", encodeKey(id))
+		parts[index] = s.readCached(id, sizes[index])
 	}
 	return parts, nil
+}
+
+// readCached returns a chunk that the session or the page's seeder holds, or undefined.
+func (s *session) readCached(id manifest.ChunkID, size int) js.Value {
+	// The store's arrays never change, so the page may read them.
+	data := s.store.chunks.Call("get", encodeKey(id))
+	if data.Truthy() || !s.hasOverlay {
+		return data
+	}
+	if buffer := make([]byte, size); s.Peer.ReadCached(id, buffer) {
+		return jsbridge.NewByteArray(buffer)
+	}
+	return data
 }
 
 func (s *session) addChunk(arguments []js.Value) (any, error) {

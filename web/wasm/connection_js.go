@@ -16,6 +16,10 @@ const accountCheckInterval = time.Second
 func openConnection(arguments []js.Value) (any, error) {
 	config, observer := buildClientConfig(arguments[0], arguments[1]), arguments[2]
 	config.Handlers.Connected = func(client.Welcome) { observer.Call("handleLogin") }
+	config.Handlers.Ticket = func(ticket *client.Ticket) {
+		now := time.Now()
+		observer.Call("handleClockOffset", ticket.ServiceTime(now).Sub(now).Milliseconds())
+	}
 	connection, err := peer.Connect(config)
 	if err != nil {
 		return nil, err

@@ -73,9 +73,9 @@ func convertError(err error) js.Value {
 	return js.ValueOf(map[string]any{"code": code, "message": err.Error()})
 }
 
-// newSignalContext returns a context that ends when an AbortSignal aborts.
-func newSignalContext(signal js.Value) (ctx context.Context, release func()) {
-	ctx, cancel := context.WithCancel(context.Background())
+// newSignalContext returns a context that ends with parent, or when an AbortSignal aborts.
+func newSignalContext(parent context.Context, signal js.Value) (ctx context.Context, release func()) {
+	ctx, cancel := context.WithCancel(parent)
 	if signal.Get("aborted").Bool() {
 		cancel()
 	}

@@ -17,7 +17,7 @@ type clientMethod func(ctx context.Context, viewer *client.Client, arguments []j
 func addMoneyMethods(viewer *client.Client, methods map[string]method) map[string]method {
 	for name, run := range map[string]clientMethod{
 		"getBalance": getBalance, "getQuote": getQuote, "redeem": redeemTokens,
-		"spend": spendCash, "getPendingSpend": getPendingSpend, "resumeSpend": resumeSpend,
+		"spend": spendCash, "getPendingSpend": getPendingSpend, "resumeSpend": resumeSpend, "adoptWallet": adoptWallet,
 	} {
 		methods[name] = func(arguments []js.Value) (any, error) {
 			ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
@@ -93,7 +93,16 @@ func inspectWallet(arguments []js.Value) (any, error) {
 		return nil, err
 	}
 	viewer.Abort()
-	return convertWalletState(viewer), nil
+	order, _ := getPendingSpend(context.Background(), viewer, nil)
+	return map[string]any{"order": order, "hasTokens": viewer.Stats().PendingRedemptions > 0}, nil
+}
+
+// adoptWallet implements CoreConnection.adoptWallet. What it cannot move stays in the wallet.
+func adoptWallet(ctx context.Context, viewer *client.Client, arguments []js.Value) (any, error) {
+	ctx, release := newSignalContext(ctx, arguments[1])
+	defer release()
+	err := viewer.AdoptWallet(ctx, walletStore{arguments[0]})
+	return map[string]any{"isOfOtherAccount": errors.Is(err, client.ErrWalletAccount)}, nil
 }
 
 // drainWallet implements Core.drainWallet.
@@ -102,10 +111,10 @@ func drainWallet(arguments []js.Value) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	ctx, release := newSignalContext(arguments[3])
-	defer release()
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 	defer cancel()
+	ctx, release := newSignalContext(ctx, arguments[3])
+	defer release()
 	var spent any
 	var spendErr error
 	if arguments[2].Bool() {
@@ -113,8 +122,7 @@ func drainWallet(arguments []js.Value) (any, error) {
 	}
 	// Lost earnings have reached the page through Handlers.Refused, and the rest stays in the wallet.
 	_ = viewer.Close(ctx)
-	result := convertWalletState(viewer)
-	result["isOfOtherAccount"], result["lost"] = hasOtherAccount(ctx, viewer), viewer.Stats().CreditLost
+	result := map[string]any{"isOfOtherAccount": hasOtherAccount(ctx, viewer)}
 	if spendErr != nil {
 		result["error"] = convertError(spendErr)
 	} else if spent != nil {
@@ -126,12 +134,6 @@ func drainWallet(arguments []js.Value) (any, error) {
 // hasOtherAccount reports whether viewer has stopped at a login of another account than its wallet's.
 func hasOtherAccount(ctx context.Context, viewer *client.Client) bool {
 	return errors.Is(viewer.WaitConnected(ctx), client.ErrWalletAccount)
-}
-
-// convertWalletState returns the WalletState of the wallet of viewer.
-func convertWalletState(viewer *client.Client) map[string]any {
-	order, _ := getPendingSpend(context.Background(), viewer, nil)
-	return map[string]any{"order": order, "hasTokens": viewer.Stats().PendingRedemptions > 0}
 }
 
 func convertBalance(balance client.Balance) map[string]any {

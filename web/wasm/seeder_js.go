@@ -127,6 +127,7 @@ func exportSeeder(seeder *seed.Seeder) js.Value {
 		return map[string]any{
 			"titles": titles, "fetchedBytes": statistics.FetchedBytes, "uploadedBytes": statistics.UploadedBytes,
 			"cacheBytes": statistics.CacheBytes, "earned": statistics.Earned, "downloaderCount": statistics.DownloaderCount,
+			"lost": statistics.Lost, "unknown": statistics.Unknown,
 		}, nil
 	}
 	applyToPeers := func(apply func(*peer.Peer)) method {

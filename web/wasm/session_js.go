@@ -27,6 +27,8 @@ type session struct {
 	Peer           *peer.Peer
 	store          chunkStore
 	releaseMethods func()
+	// hasOverlay is set if the Peer also reads the chunks that the page's seeder holds.
+	hasOverlay bool
 	// released is nil unless the page's seeder has taken the Peer. It is closed after the Peer.
 	released chan struct{}
 }
@@ -61,6 +63,8 @@ func (s *session) startPeer(connection *peer.Connection, options js.Value) (*pee
 		Title: s.Title, ExternalOrigin: true, Store: overlayStore(s.Title, s.store), Uplink: &device.uplink,
 		Connection: connection, Settings: convertSettings(options.Get("settings")),
 	}
+	_, isOwnStore := config.Store.(chunkStore)
+	s.hasOverlay = !isOwnStore
 	if connection != nil {
 		transport := &renewingTransport{swarm: options.Get("swarm")}
 		config.Transports = []peer.Transport{transport}
@@ -115,7 +119,8 @@ func (s *session) getStatistics([]js.Value) (any, error) {
 		"uploaderCount": statistics.UploaderCount, "downloaderCount": statistics.DownloaderCount,
 		"standbyCount": statistics.StandbyCount, "relayedPairCount": statistics.RelayedPairCount,
 		"offerCount": statistics.OfferCount, "pairCount": statistics.PairCount,
-		"spent": statistics.Spent, "earned": statistics.Earned, "lost": statistics.Lost, "peersEnabled": statistics.PeersEnabled,
+		"spent": statistics.Spent, "earned": statistics.Earned, "lost": statistics.Lost, "unknown": statistics.Unknown,
+		"peersEnabled": statistics.PeersEnabled,
 	}}
 	if viewer != nil {
 		if balance, known := viewer.LastBalance(); known {

@@ -53,10 +53,13 @@ function installHooks(getChunkpay: () => Chunkpay, hls: Hls): Player {
   const { Events } = hls.constructor as typeof Hls;
   /** The cap of the page or of `capLevelToPlayerSize`, and the value that this adapter last wrote. */
   let [otherCap, writtenCap] = [hls.autoLevelCapping, hls.autoLevelCapping];
+  /** Whether chunkpay has set a limit, which it does shortly before the entitlement ends. */
+  let isLimited = false;
   const updateLevelCap = () => {
     if (hls.autoLevelCapping !== writtenCap) otherCap = hls.autoLevelCapping;
     const chunkpay = getChunkpay();
-    const firstLocked = chunkpay.entitlement ? -1 : hls.levels.findIndex((level) => chunkpay.isPremium(level));
+    const firstLocked =
+      chunkpay.entitlement && !isLimited ? -1 : hls.levels.findIndex((level) => chunkpay.isPremium(level));
     const caps = [otherCap, firstLocked - 1].filter((cap) => cap >= 0);
     hls.autoLevelCapping = writtenCap = caps.length > 0 ? Math.min(...caps) : -1;
   };
@@ -64,7 +67,13 @@ function installHooks(getChunkpay: () => Chunkpay, hls: Hls): Player {
   hls.on(Events.LEVELS_UPDATED, updateLevelCap);
   hls.on(Events.MAX_AUTO_LEVEL_UPDATED, updateLevelCap);
   hls.on(Events.DESTROYING, () => void getChunkpay().close());
-  return { getMedia: () => hls.media, limitBitrate: updateLevelCap };
+  return {
+    getMedia: () => hls.media,
+    limitBitrate(lockedBitsPerSecond) {
+      isLimited = lockedBitsPerSecond !== undefined;
+      updateLevelCap();
+    },
+  };
 }
 
 function createLoaderClass(firstChunkpay: Chunkpay, kind: PlayerRequest["kind"]): LoaderClass {

@@ -152,7 +152,7 @@ async function start() {
   measureStalls();
   if (config.connectsFirst) {
     const { swarm } = config.options;
-    await library.Chunkpay.connect({ swarm: { ...swarm, login: () => swarm.token } });
+    await library.Chunkpay.connect({ swarm: { ...swarm, login: () => swarm.earlyToken ?? swarm.token } });
     await new Promise((resolve) => (window.startPlayback = resolve));
   }
   const startedAt = performance.now();

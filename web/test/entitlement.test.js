@@ -1,0 +1,136 @@
+// A page plays premium for as long as the ledger says, whatever its clock, its storage and its cookies hold.
+import assert from "node:assert/strict";
+import { after, before, describe, test } from "node:test";
+import { findSkipReason, launchBrowser } from "./browser.js";
+import { Site } from "./site/site.js";
+import { HEIGHTS, HIGH_ESTIMATE, publishTitle } from "./site/titles.js";
+
+const HOUR_MS = 3_600_000;
+const [STANDARD_HEIGHT, PREMIUM_HEIGHT] = HEIGHTS.slice(1);
+
+const isPremiumSegment = ({ path }) => path.includes("chunk-stream2");
+const readToken = ({ url, headers }) => /entitlement=([\w-]+)/.exec(`${url} ${headers.cookie}`)?.[1];
+const readExpiryMs = (token) => 1000 * Number(Buffer.from(token, "base64url").readBigInt64LE(16));
+
+/** Runs in a page. */
+function shiftClock(offsetMs) {
+  const { now } = Date;
+  window.Date = class extends Date {
+    constructor(...values) {
+      super(...(values.length > 0 ? values : [now() + offsetMs]));
+    }
+    static now = () => now() + offsetMs;
+  };
+}
+
+describe("a page's entitlement", { skip: findSkipReason("chrome"), concurrency: 4 }, () => {
+  let site, browser;
+
+  before(async () => {
+    site = await Site.start();
+    browser = await launchBrowser("chrome", { acceptInsecureCerts: true });
+    await publishTitle(site.cluster, "premium", { form: "ladder", flags: ["--premium", "media_2.m3u8"] });
+  });
+  after(async () => {
+    await site?.stop();
+    await browser?.close();
+  });
+
+  /** Returns a viewer, yet to be opened, whose CDN serves premium for each unexpired token but its `revokedToken`. */
+  async function createViewer(t, { clockOffsetMs = 0, ...config } = {}) {
+    const viewer = await site.createViewer({ title: "premium", bufferSeconds: 6, ...HIGH_ESTIMATE, ...config });
+    t.after(() => viewer.dispose());
+    viewer.prepareTab = (page) => page.evaluateOnNewDocument(shiftClock, clockOffsetMs);
+    viewer.cdn.intercept = (request) => {
+      const token = readToken(request);
+      const isValid = token && token !== viewer.revokedToken && Date.now() < readExpiryMs(token);
+      return isPremiumSegment(request) && !isValid && { status: 403 };
+    };
+    await site.cluster.run("deposit", viewer.account, 1_000_000);
+    return viewer;
+  }
+
+  const waitForHeight = (viewer, height) =>
+    viewer.waitUntil(`the picture has ${height} lines`, ({ videoHeight }) => videoHeight === height);
+
+  async function buyPremium(viewer) {
+    await viewer.waitForPosition(0.1);
+    return (await viewer.page.evaluate(() => window.chunkpay.spend("quality", 500_000))).entitlement;
+  }
+
+  for (const [name, options] of [
+    ["with peers", {}],
+    ["without peers", { settings: { originOnly: true } }],
+    ["in a cookie", { entitlementIn: "cookie" }],
+  ]) {
+    test(`works on a device whose clock is 2 hours fast, ${name}`, async (t) => {
+      const viewer = await (await createViewer(t, { clockOffsetMs: 2 * HOUR_MS, options })).open(browser);
+      await buyPremium(viewer);
+      await waitForHeight(viewer, PREMIUM_HEIGHT);
+    });
+  }
+
+  for (const [player, clockOffsetMs] of [
+    ["dash", 0],
+    ["dash", -2 * HOUR_MS],
+    ["hls", 0],
+  ]) {
+    test(`ends without a refused request in player ${player}, with a clock offset of ${clockOffsetMs} ms`, async (t) => {
+      const viewer = await (await createViewer(t, { player, clockOffsetMs })).open(browser);
+      await viewer.waitUntil("it is connected", ({ statistics }) => statistics?.connected);
+      await site.cluster.run("grant-quality", viewer.account, "22s", "--reference", viewer.account);
+      const { qualityExpiresAtMs } = await viewer.page.evaluate(() => window.chunkpay.getQuote());
+      await viewer.waitUntil("it loads premium", () => viewer.cdn.requests.some(isPremiumSegment));
+      // A slow link leaves each request less time.
+      viewer.cdn.intercept = (request) =>
+        isPremiumSegment(request) && Date.now() > qualityExpiresAtMs - 3000 && { status: 403 };
+      await viewer.waitUntil("premium has ended", () => Date.now() > qualityExpiresAtMs + 2000);
+      await waitForHeight(viewer, STANDARD_HEIGHT);
+      assert.deepEqual(
+        [viewer.cdn.requests.filter(({ status }) => status === 403), viewer.state.fatalErrors],
+        [[], []],
+      );
+    });
+  }
+
+  test("is replaced by the ledger's of the same length, as after its key was retired", async (t) => {
+    const viewer = await (await createViewer(t)).open(browser);
+    const entitlement = await buyPremium(viewer);
+    viewer.revokedToken = `${entitlement.token.slice(0, -8)}AAAAAAAA`;
+    await viewer.page.evaluate(
+      async (account, stored) => {
+        const request = indexedDB.open("chunkpay");
+        await new Promise((resolve) => (request.onsuccess = resolve));
+        const transaction = request.result.transaction("entitlements", "readwrite");
+        transaction.objectStore("entitlements").put(stored, account);
+        await new Promise((resolve) => (transaction.oncomplete = resolve));
+      },
+      viewer.account,
+      { ...entitlement, token: viewer.revokedToken },
+    );
+    await viewer.page.reload();
+    await viewer.waitUntil("it has the ledger's token", () =>
+      viewer.page.evaluate((token) => window.chunkpay?.entitlement?.token === token, entitlement.token),
+    );
+  });
+
+  for (const isDisconnected of [true, false]) {
+    test(`leaves no cookie ${isDisconnected ? "after disconnect" : "to the next account"}`, async (t) => {
+      const viewer = await (await createViewer(t, { options: { entitlementIn: "cookie" } })).open(browser);
+      const readCookie = () => viewer.page.evaluate(() => document.cookie);
+      const { token } = await buyPremium(viewer);
+      assert.equal(await readCookie(), `chunkpay_entitlement=${token}`);
+      if (isDisconnected) {
+        viewer.run("close");
+        viewer.run("disconnect");
+      } else {
+        Object.assign(viewer.config.options.swarm, {
+          account: "next",
+          token: (await site.cluster.run("login-token", "next")).token,
+        });
+        await viewer.page.reload();
+      }
+      await viewer.waitUntil("the cookie is deleted", async () => (await readCookie()) === "");
+    });
+  }
+});

@@ -1,0 +1,186 @@
+// How a page loads its manifest and its module, and where its requests go after a failure.
+import assert from "node:assert/strict";
+import { mkdtemp, cp, readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, before, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { findSkipReason, launchBrowser } from "./browser.js";
+import { ADD_CLONE, awaitSteering, isSecondHost, signUris } from "./site/chains.js";
+import { Site } from "./site/site.js";
+import { encodeTitle, parseSegmentNumber, publishTitle } from "./site/titles.js";
+
+const MARKER = "first publication";
+const THUMBNAIL_COUNT = 300;
+
+describe("a page's loading", { skip: findSkipReason("chrome"), concurrency: 4 }, () => {
+  let site, browser;
+
+  before(async () => {
+    site = await Site.start();
+    browser = await launchBrowser("chrome", { acceptInsecureCerts: true });
+    const titles = {
+      short: {},
+      cloned: { edits: ADD_CLONE },
+      signed: { edits: { "master.m3u8": signUris, "media_0.m3u8": signUris, "media_1.m3u8": signUris } },
+    };
+    await Promise.all(
+      Object.entries(titles).map(([name, title]) => publishTitle(site.cluster, name, { form: "short", ...title })),
+    );
+  });
+  after(async () => {
+    await site?.stop();
+    await browser?.close();
+  });
+
+  async function createViewer(t, config) {
+    const viewer = await site.createViewer({ title: "short", ...config });
+    t.after(() => viewer.dispose());
+    return viewer;
+  }
+
+  test("a title that is published again before Play gets no chunk of the first publication", async (t) => {
+    const first = await mkdtemp(join(site.cluster.directory, "title-"));
+    await cp(await encodeTitle("simple"), first, { recursive: true });
+    for (let number = 1; number <= 50; number++) {
+      const path = join(first, `chunk-stream0-${String(number).padStart(5, "0")}.m4s`);
+      const data = await readFile(path);
+      await writeFile(path, data.fill(MARKER, data.length - 100, data.length - 10));
+    }
+    await site.cluster.publish(first, "film");
+    const openUploader = async () => {
+      const uploader = await createViewer(t, {
+        title: "film",
+        bufferSeconds: 80,
+        options: { settings: { upload: true } },
+      });
+      await (
+        await uploader.open(browser)
+      ).waitUntil("it has buffered", ({ bufferedEnd, statistics }) => bufferedEnd > 70 && statistics?.connected);
+      return uploader;
+    };
+    const oldUploader = await openUploader();
+    const viewer = await createViewer(t, {
+      title: "film",
+      player: "shaka",
+      isFunded: true,
+      forgeryMarker: MARKER,
+      bufferSeconds: 10,
+    });
+    // The playlist arrives after the session has started, and after the second publication.
+    let releasePlaylist;
+    const published = new Promise((resolve) => (releasePlaylist = resolve));
+    viewer.cdn.intercept = ({ path }) => path.endsWith("master.m3u8") && published;
+    await (await viewer.open(browser)).waitUntil("it is connected", ({ statistics }) => statistics?.connected);
+    await publishTitle(site.cluster, "film", { edits: { "master.m3u8": (text) => `${text}\n` } });
+    await openUploader();
+    releasePlaylist();
+    await viewer.waitUntil("it buys", ({ statistics }) => statistics.spent > 0);
+    await viewer.waitForPosition(viewer.state.currentTime + 2);
+    assert.deepEqual([viewer.state.forgedAppendCount, oldUploader.state.statistics.earned], [0, 0]);
+  });
+
+  test("a title with a base URL and many auxiliary files plays", async (t) => {
+    const viewer = await createViewer(t, { title: "thumbnails", player: "dash" });
+    const thumbnails = `<AdaptationSet contentType="image" mimeType="image/jpeg">
+      <SegmentTemplate media="thumbnail-$Number$.jpg" timescale="${THUMBNAIL_COUNT}" duration="12"/>
+      <Representation id="thumbnails" bandwidth="1000" width="96" height="54">
+      <EssentialProperty schemeIdUri="http://dashif.org/thumbnail_tile" value="1x1"/></Representation></AdaptationSet>`;
+    const edits = Object.fromEntries(
+      Array.from({ length: THUMBNAIL_COUNT }, (_, index) => [`thumbnail-${index + 1}.jpg`, () => "image"]),
+    );
+    edits["main.mpd"] = (text) =>
+      text
+        .replace("<Period", `<BaseURL>${viewer.cdn.url}/thumbnails/</BaseURL>$&`)
+        .replace("</Period>", `${thumbnails}$&`);
+    await publishTitle(site.cluster, "thumbnails", { form: "short", edits });
+    await (
+      await viewer.open(browser)
+    ).waitUntil("it plays or fails", ({ currentTime, errors }) => currentTime > 0.1 || errors.length > 0);
+    assert.deepEqual(viewer.state.errors, []);
+  });
+
+  test("a host that only a steering manifest names gets no credentials, whatever it returns", async (t) => {
+    const viewer = await createViewer(t, { title: "cloned", hasHooks: true });
+    const isAltered = (request) => isSecondHost(request) && parseSegmentNumber(request.path) === 3;
+    viewer.cdn.intercept = awaitSteering(
+      isSecondHost,
+      (request) => isAltered(request) && { alter: (data) => data.reverse() },
+    );
+    await viewer.open(browser);
+    // Only the page's refresh of the browser's cache lacks the player's header.
+    await viewer.waitUntil("it repeats the request", () =>
+      viewer.cdn.requests.some((request) => isAltered(request) && !request.headers["x-player"]),
+    );
+    for (const request of viewer.cdn.requests.filter(({ path }) => !path.endsWith(".json")))
+      assert.equal("x-prepared" in request.headers, !isSecondHost(request), request.url);
+  });
+
+  test("a broken connection is no refusal on a CDN that signs each URL", async (t) => {
+    const viewer = await createViewer(t, { title: "signed" });
+    viewer.config.url += "?signature=master";
+    let resetEndsAt;
+    viewer.cdn.intercept = ({ url, path }) => {
+      if (url.includes("&")) return { status: 403 };
+      // The browser itself repeats a request that is reset on a reused connection.
+      return path.includes("stream0-00002") && Date.now() < (resetEndsAt ??= Date.now() + 500) && { isReset: true };
+    };
+    await (await viewer.open(browser)).waitForPosition(3);
+    assert.deepEqual(viewer.errorCodes, ["failed"]);
+  });
+
+  for (const player of ["hls", "videojs"]) {
+    test(`player ${player} plays after an outage of the manifest that lasts 20 minutes by its clock`, async (t) => {
+      const viewer = await createViewer(t, { player });
+      viewer.cdn.intercept = ({ path }) => path.endsWith(".manifest") && { status: 503 };
+      await viewer.open(browser);
+      for (let round = 1; round <= 4; round++) {
+        await viewer.waitUntil(
+          "it reports the outage",
+          ({ errors, fatalErrors }) => errors.length >= 2 * round || fatalErrors.length > 0,
+        );
+        await viewer.page.evaluate(() => {
+          const now = performance.now.bind(performance);
+          performance.now = () => now() + 300_000;
+        });
+      }
+      viewer.cdn.intercept = () => undefined;
+      await viewer.waitUntil(
+        "it plays or fails",
+        ({ currentTime, fatalErrors }) => currentTime > 0.1 || fatalErrors.length > 0,
+      );
+      assert.deepEqual(viewer.state.fatalErrors, []);
+    });
+  }
+
+  /** Opens a viewer whose first request for the module breaks, or else hangs. */
+  async function openWithFailingModule(t, isBroken) {
+    const viewer = await createViewer(t);
+    viewer.prepareTab = (page) =>
+      page.evaluateOnNewDocument((isBroken) => {
+        const { fetch } = window;
+        window.fetch = (url, init) => {
+          if (!String(url).endsWith(".wasm") || window.hasModuleFailed) return fetch(url, init);
+          window.hasModuleFailed = true;
+          return new Promise((_, reject) => isBroken && reject(new TypeError("network error")));
+        };
+      }, isBroken);
+    await viewer.open(browser);
+    await viewer.waitUntil("it requests the module", () => viewer.page.evaluate(() => window.hasModuleFailed));
+    return viewer;
+  }
+
+  test("a download of the module that breaks is repeated", async (t) => {
+    const viewer = await openWithFailingModule(t, true);
+    await viewer.waitUntil(
+      "it connects or fails",
+      ({ statistics, errors }) => statistics?.connected || errors.length > 0,
+    );
+    assert.deepEqual(viewer.state.errors, []);
+  });
+
+  test("close does not wait for a download of the module that hangs", async (t) => {
+    const viewer = await openWithFailingModule(t, false);
+    const closing = viewer.page.evaluate(() => window.chunkpay.close().then(() => "closed"));
+    assert.equal(await Promise.race([closing, sleep(30_000, "waiting", { ref: false })]), "closed");
+  });
+});
