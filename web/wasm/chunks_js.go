@@ -20,7 +20,7 @@ func (s *session) readChunks(arguments []js.Value) (any, error) {
 		if err != nil {
 			return nil, err
 		}
-		sizes[index] = int(chunk.Size)
+		sizes[index] = chunk.Size
 	}
 	parts := make([]any, len(ids))
 	isWaiting := true
