@@ -34,6 +34,8 @@ type proposal struct {
 	// operations holds the writes that need no work in bulk.
 	operations []op.Request
 	reads      []read
+	// hasUnconfirmedRefusal is set if a request was refused because of the local state, which may be stale.
+	hasUnconfirmedRefusal bool
 	// accepted is scratch space for the redemptions of one request that enter the log.
 	accepted []payword.Redemption
 	decoder  codec.Codec
@@ -67,7 +69,7 @@ func (p *proposal) reset() {
 	p.batches, p.size, p.maintenance = p.batches[:0], 0, settlement.Maintenance{}
 	p.requests, p.chains, p.redemptions, p.redeemResults = p.requests[:0], p.chains[:0], p.redemptions[:0], p.redeemResults[:0]
 	clear(p.operations)
-	p.operations, p.reads = p.operations[:0], p.reads[:0]
+	p.operations, p.reads, p.hasUnconfirmedRefusal = p.operations[:0], p.reads[:0], false
 	p.batch.Reset()
 	p.entry = nil
 }
@@ -130,12 +132,14 @@ func (p *proposal) submit() {
 	case p.entry != nil:
 		owner.metrics.entries.Inc()
 		owner.Node.Propose(group, replica.Proposal{Data: p.entry, Context: &p.results, Done: p.done})
-	case len(p.reads) > 0:
+	case p.needsReadIndex():
 		owner.Node.Read(group, p.done)
 	default:
 		p.handleOutcome(nil)
 	}
 }
+
+func (p *proposal) needsReadIndex() bool { return len(p.reads) > 0 || p.hasUnconfirmedRefusal }
 
 func (p *proposal) handleOutcome(err error) {
 	if p.code = shardstate.ClassifyReplicaError(err); p.code == protocol.CodeOK {

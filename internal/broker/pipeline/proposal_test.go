@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -38,4 +40,17 @@ func TestUndeclaredConnectionCannotDepositAtAnyVersion(t *testing.T) {
 			t.Errorf("a deposit at version %d has failure %v, expected %v", version, failure, protocol.CodeForbidden)
 		}
 	}
+}
+
+func TestNotFoundForAPayeeComesFromConfirmedState(t *testing.T) {
+	owner, payee := newOfflinePipeline(createCluster(t)), payword.AccountID{1}
+	redeem := &protocol.Redeem{Redemptions: []payword.Redemption{{Terms: payword.Terms{Payee: payword.Handle{Account: payee}}}}}
+	p := decodeBatch(owner, testutil.Must(parseBatch(&connection{pipeline: owner}, encodeRequests(redeem))), 0)
+	proposeRedeem(p, &p.requests[0])
+	testutil.RequireEqual(t, "code from the local state", p.redeemResults[0].Code, protocol.CodeNotFound)
+	testutil.RequireEqual(t, "need of a read index", p.needsReadIndex(), true)
+
+	applyOperations(t, owner, &op.StartSession{Account: payee})
+	encodeRedeemed(newWorker(owner), p, &p.requests[0], nil, new(codec.NewEncoder(nil)))
+	testutil.RequireEqual(t, "code once the payee turns out to exist", p.redeemResults[0].Code, protocol.CodeUnavailable)
 }

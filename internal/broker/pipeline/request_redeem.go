@@ -77,7 +77,7 @@ func proposeRedeem(p *proposal, r *request) {
 		switch {
 		case isRefusedRedemption(redeemResults[index]):
 		case !payeeExists && !redemption.Final:
-			redeemResults[index] = protocol.RedeemResult{Code: protocol.CodeNotFound}
+			redeemResults[index], p.hasUnconfirmedRefusal = protocol.RedeemResult{Code: protocol.CodeNotFound}, true
 		case r.isOverBudget && (!state.WouldAdvance(redemption) || slices.ContainsFunc(p.accepted, hasSameChain)):
 			redeemResults[index] = protocol.RedeemResult{Code: protocol.CodeRateLimited}
 		default:
@@ -111,7 +111,9 @@ func encodeRedeemed(w *worker, p *proposal, r *request, result *ledger.Result, c
 	creditIndex := 0
 	for index := range redeemed.Results {
 		redeemResult := &redeemed.Results[index]
-		if redeemResult.Code == protocol.CodeOK {
+		if redeemResult.Code == protocol.CodeNotFound && p.shard.Ledger.Account(p.redemptions[r.first].Terms.Payee.Account).Exists {
+			redeemResult.Code = protocol.CodeUnavailable // The state is current only now.
+		} else if redeemResult.Code == protocol.CodeOK {
 			credit := result.Credits[creditIndex]
 			creditIndex++
 			if redeemResult.CreditedCount = credit.TokenCount; credit.Code != protocol.CodeOK {
