@@ -16,6 +16,7 @@ import (
 	"hash/fnv"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -213,6 +214,8 @@ func newBroker(options Options) (*broker, error) {
 	}
 	if b.settings, err = settings.NewStore(settings.Options{
 		Cluster: cluster, BrokerID: b.id, Logger: b.logger, Clock: b.clock, Shard: b.shards[settings.ShardID], OnChange: func() { b.pipeline.BroadcastMetadata() },
+		ReadCopies: func(ctx context.Context) []settings.Copy { return b.control.ReadSettingsCopies(ctx) },
+		IsLeader:   func() bool { return slices.ContainsFunc(b.shards, (*shardstate.Shard).IsServing) },
 	}); err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/broker/settings"
 	"github.com/novellastream/chunkpay/internal/broker/settlement"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/replica"
@@ -32,6 +33,22 @@ var getMemberStateMethod = defineControlMethod("Greet", func(_ context.Context, 
 		Time: c.Clock.ReadLocal(), LatestVersion: op.LatestVersion, SupportedVersion: c.GetSupportedVersion(), ErasureCounts: c.countAppliedErasures(),
 	}
 })
+
+var getSettingsCopyMethod = defineControlMethod("GetSettingsCopy", func(_ context.Context, c *Service, _ struct{}) settings.Copy {
+	return c.Settings.GetCopy()
+})
+
+// ReadSettingsCopies is settings.Options.ReadCopies.
+func (c *Service) ReadSettingsCopies(ctx context.Context) (copies []settings.Copy) {
+	ctx, cancel := context.WithTimeout(ctx, memberPollTimeout)
+	defer cancel()
+	for _, answer := range getSettingsCopyMethod.callEach(ctx, c, c.listOtherMembers(), struct{}{}) {
+		if answer.err == nil {
+			copies = append(copies, answer.result)
+		}
+	}
+	return copies
+}
 
 // followMembers keeps the clock agreed, and upgrades the ledger once every member supports that.
 func (c *Service) followMembers(ctx context.Context) {
@@ -127,10 +144,13 @@ func (c *Service) recordClockOffsets(offsets []time.Duration, minCount int) {
 	}
 }
 
-// finishUpgrade learns the members' versions, and returns an error until the stored settings have windows.
+// finishUpgrade learns the members' versions, and returns an error until the settings are current and have windows.
 func (c *Service) finishUpgrade(ctx context.Context) error {
 	if !c.hasConverged() {
 		c.pollMembers(ctx)
+	}
+	if !c.Settings.IsCurrent() && !c.Settings.Refresh(ctx) {
+		return errors.New("the current settings have not been read yet")
 	}
 	if !c.Settings.GetActive().HasWindows {
 		if c.Settings.Refresh(ctx); !c.Settings.GetActive().HasWindows {

@@ -65,6 +65,7 @@ type Active struct {
 	Stamp          uint64
 	MetadataPacket []byte
 	activatedAt    time.Time
+	record         []byte
 }
 
 // Options holds the dependencies of a Store.
@@ -77,6 +78,10 @@ type Options struct {
 	Shard *shardstate.Shard
 	// Router may be set later, but before the first call that takes a context.
 	Router *router.Router
+	// ReadCopies returns the result of GetCopy on each other broker that answers. It may be set as late as Router.
+	ReadCopies func(context.Context) []Copy
+	// IsLeader reports whether the broker serves any shard.
+	IsLeader func() bool
 	// OnChange is called after each change of the result of GetActive.
 	OnChange func()
 	// GetOrder returns the latest signed order that this broker has verified. It and ReadSealRange may be set like Router.
@@ -95,6 +100,9 @@ type Store struct {
 	active atomic.Pointer[Active]
 	// windowsRecord is the record that maintainRecord is storing, or nil.
 	windowsRecord atomic.Pointer[[]byte]
+	// confirmedAt is the start of the last linearizable read. checkedAt is that, or the start of
+	// a later search for newer settings. Both are nil before the first.
+	confirmedAt, checkedAt atomic.Pointer[time.Time]
 }
 
 // NewStore loads the ledger keys, and checks the settings in the configuration file.
@@ -147,8 +155,8 @@ func (s *Store) checkSettings(settings *admin.Settings) error {
 func (s *Store) GetTariff() (ledger.Tariff, *protocol.Error) {
 	settings := s.active.Load()
 	switch {
-	case settings == nil:
-		return ledger.DefaultTariff(), protocol.Errorf(protocol.CodeUnavailable, "broker %d has not read the settings from shard %d yet", s.BrokerID, ShardID)
+	case settings == nil || !s.IsCurrent():
+		return ledger.DefaultTariff(), protocol.Errorf(protocol.CodeUnavailable, "broker %d has not read the current settings from shard %d yet", s.BrokerID, ShardID)
 	case s.Keys.FindKey(settings.KeyID) == nil:
 		return ledger.DefaultTariff(), protocol.Errorf(protocol.CodeUnknownKey, "key %d is not installed on broker %d", settings.KeyID, s.BrokerID)
 	}
@@ -173,15 +181,16 @@ func (s *Store) Run(ctx context.Context, afterPoll func()) {
 	goroutines := new(sync.WaitGroup)
 	defer goroutines.Wait()
 	goroutines.Go(func() { s.followKeyFiles(ctx) })
+	var fallback fallbackState
 	for {
-		// The local replica is enough to start from while the shard has no leader.
-		if local := s.Shard.Ledger.Read(&op.GetMetadata{}); len(local.Record) > 0 {
-			_ = s.Activate(local.Number, local.Record) // Refresh reports the same error.
+		startedAt := time.Now()
+		s.activateLocalCopy()
+		if !s.Refresh(ctx) {
+			s.searchOtherCopies(ctx, &fallback, startedAt)
 		}
-		s.Refresh(ctx)
 		afterPoll()
 		interval := pollInterval
-		if s.active.Load() == nil {
+		if s.active.Load() == nil || !s.IsCurrent() {
 			interval = RetryInterval
 		}
 		if sleep.For(ctx, interval) != nil {
@@ -209,12 +218,15 @@ func (s *Store) loadMissingKeys(publicKeys []protocol.PublicKey) {
 	}
 }
 
-func (s *Store) Refresh(ctx context.Context) {
-	if _, failure := s.Read(ctx); failure == nil {
+// Refresh reports whether its linearizable read has succeeded.
+func (s *Store) Refresh(ctx context.Context) bool {
+	_, failure := s.Read(ctx)
+	if failure == nil {
 		s.maintainRecord(ctx)
 	} else if !failure.Reason.Retryable() {
 		s.Logger.Error("settings cannot be read", "error", failure)
 	}
+	return failure == nil
 }
 
 // Read makes a linearizable read, and activates its result.
@@ -223,9 +235,14 @@ func (s *Store) Read(ctx context.Context) (*Active, *protocol.Error) {
 	if current := s.active.Load(); current != nil {
 		read.KnownStamp = current.Stamp
 	}
+	startedAt := time.Now()
 	outcome, failure := s.callShard(ctx, &read)
 	if failure == nil {
 		failure = s.Activate(outcome.Number, outcome.Record)
+	}
+	if failure == nil {
+		s.confirmedAt.Store(&startedAt)
+		s.checkedAt.Store(&startedAt)
 	}
 	return s.active.Load(), failure
 }
@@ -237,7 +254,7 @@ func (s *Store) Activate(stamp uint64, record []byte) *protocol.Error {
 	if current := s.active.Load(); current != nil && current.Stamp >= stamp {
 		return nil
 	}
-	settings := &Active{Stamp: stamp, activatedAt: time.Now()}
+	settings := &Active{Stamp: stamp, activatedAt: time.Now(), record: record}
 	if err := settings.decode(record); err != nil {
 		return protocol.Errorf(protocol.CodeUnsupportedVersion, "version %d of the settings: %v", uint32(stamp), err)
 	}

@@ -48,6 +48,9 @@ func convertSeconds(seconds uint32) time.Duration { return time.Duration(seconds
 // windows, only a shard without accounts takes those of the configuration file.
 func (s *Store) SelectPolicy(state *ledger.Shard) ledger.Policy {
 	if settings := s.active.Load(); settings != nil && settings.HasWindows {
+		if !s.IsCurrent() {
+			return state.Policy()
+		}
 		return settings.policy
 	}
 	if state.Status().AccountCount == 0 {
