@@ -208,7 +208,7 @@ func newBroker(options Options) (*broker, error) {
 	if b.adminVerifier, err = cluster.LoadAdminVerifier(); err != nil {
 		return nil, err
 	}
-	b.adminVerifier.ReadClock = b.clock.Now
+	b.adminVerifier.ReadClock, b.network.ReadClock = b.readTokenClock, b.clock.Now
 	if b.shards, err = shardstate.OpenAll(cluster, options.DataDirectory, b.logger); err != nil {
 		return nil, err
 	}
@@ -226,6 +226,15 @@ func newBroker(options Options) (*broker, error) {
 	}, b.shards)
 	b.settler = settlement.NewSettler(b.shards, b.pipeline.EnqueueMaintenance, b.logger)
 	return b, nil
+}
+
+// readTokenClock returns the agreed time or, without one, a time that no local shard has passed.
+func (b *broker) readTokenClock() time.Time {
+	now, isAgreed := b.clock.Read()
+	for index := 0; !isAgreed && index < len(b.shards); index++ {
+		now = b.shards[index].Ledger.ClampTime(now)
+	}
+	return now
 }
 
 // newControlPlane sets b.control, and returns the server of its admin API.

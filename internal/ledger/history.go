@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -44,6 +45,16 @@ func (s *Shard) Position() Position {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.getPosition()
+}
+
+// ClampTime returns now, or the time of the last applied entry if that is later.
+func (s *Shard) ClampTime(now time.Time) time.Time {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if now.UnixMilli() < s.wallMillis {
+		return time.UnixMilli(s.wallMillis)
+	}
+	return now
 }
 
 // Frontier is how far a shard has come in all that other shards depend on.

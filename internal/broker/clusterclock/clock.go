@@ -36,6 +36,19 @@ type clockAgreement struct {
 	// monotonic clock read monotonicTime.
 	offset                   time.Duration
 	localTime, monotonicTime time.Time
+	// hasMemberMajority is true if a majority of all members has shared this time, and not only of those that answered.
+	hasMemberMajority bool
+}
+
+// estimateTime returns the agreed time without the local clock.
+func (a *clockAgreement) estimateTime() time.Time {
+	return a.localTime.Add(time.Since(a.monotonicTime) + a.offset)
+}
+
+// HasMemberMajority reports whether a majority of all members agrees on the result of Read. An irreversible step needs that.
+func (c *Clock) HasMemberMajority() bool {
+	_, isAgreed := c.Read()
+	return isAgreed && c.agreement.Load().hasMemberMajority
 }
 
 // Read returns the best estimate of the time, and whether the brokers agree on it.
@@ -44,9 +57,8 @@ func (c *Clock) Read() (now time.Time, isAgreed bool) {
 	if agreement == nil {
 		return local, false
 	}
-	expected := agreement.localTime.Add(time.Since(agreement.monotonicTime))
-	if local.Sub(expected).Abs() > Tolerance {
-		return expected.Add(agreement.offset), false
+	if expected := agreement.estimateTime(); local.Add(agreement.offset).Sub(expected).Abs() > Tolerance {
+		return expected, false
 	}
 	return local.Add(agreement.offset), true
 }
@@ -57,18 +69,26 @@ func (c *Clock) Now() time.Time {
 	return now
 }
 
-// RecordOffsets takes the other brokers' times less the local time. It adopts the
-// time that at least minCount clocks, and a majority, share. Without one, it keeps
-// the last agreement and returns false.
-func (c *Clock) RecordOffsets(offsets []time.Duration, minCount int) (agreedOffset time.Duration, isAgreed bool) {
+// RecordOffsets takes the other brokers' times less the local time. It adopts the time that at least
+// minCount clocks, and a majority of those that answered, share. To replace another agreed time, they must
+// be a majority of memberCount. Otherwise it keeps the last agreement and returns false.
+func (c *Clock) RecordOffsets(offsets []time.Duration, minCount, memberCount int) (agreedOffset time.Duration, isAgreed bool) {
 	// The local clock is first, so that it stays unchanged if it is among the majority.
-	candidates := append([]time.Duration{0}, offsets...)
+	candidates, previous := append([]time.Duration{0}, offsets...), c.agreement.Load()
 	for _, candidate := range candidates {
 		agreeing := slices.DeleteFunc(slices.Clone(candidates), func(offset time.Duration) bool { return (offset - candidate).Abs() > Tolerance })
-		if len(agreeing) >= minCount && 2*len(agreeing) > len(candidates) {
-			c.agreement.Store(&clockAgreement{offset: candidate, localTime: c.readLocal().Round(0), monotonicTime: time.Now()})
-			return candidate, true
+		if len(agreeing) < minCount || 2*len(agreeing) <= len(candidates) {
+			continue
 		}
+		next := &clockAgreement{offset: candidate, localTime: c.readLocal().Round(0), monotonicTime: time.Now(), hasMemberMajority: 2*len(agreeing) > memberCount}
+		if previous != nil && !next.hasMemberMajority {
+			if next.estimateTime().Sub(previous.estimateTime()).Abs() > Tolerance {
+				continue
+			}
+			next.hasMemberMajority = previous.hasMemberMajority
+		}
+		c.agreement.Store(next)
+		return candidate, true
 	}
 	return 0, false
 }

@@ -3,6 +3,8 @@ package clusterclock
 import (
 	"testing"
 	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 )
 
 func TestClockNeedsAMajority(t *testing.T) {
@@ -19,7 +21,7 @@ func TestClockNeedsAMajority(t *testing.T) {
 		{[]time.Duration{time.Hour, time.Hour + time.Second}, time.Hour, true},
 	} {
 		clock := Clock{readLocal: time.Now}
-		clock.RecordOffsets(testCase.offsets, 2)
+		clock.RecordOffsets(testCase.offsets, 2, 3)
 		if now, isAgreed := clock.Read(); isAgreed != testCase.isAgreed || time.Until(now).Round(time.Hour) != testCase.expectedOffset {
 			t.Errorf("with offsets %v, read = (%v, %t), expected an offset of %v and %t", testCase.offsets, now, isAgreed, testCase.expectedOffset, testCase.isAgreed)
 		}
@@ -29,9 +31,28 @@ func TestClockNeedsAMajority(t *testing.T) {
 func TestJumpOfTheLocalClockEndsTheAgreement(t *testing.T) {
 	var jump time.Duration
 	clock := Clock{readLocal: func() time.Time { return time.Now().Add(jump) }}
-	clock.RecordOffsets([]time.Duration{0}, 2)
+	clock.RecordOffsets([]time.Duration{0}, 2, 3)
 	jump = 2 * time.Hour
 	if now, isAgreed := clock.Read(); isAgreed || time.Until(now).Round(time.Hour) != 0 {
 		t.Errorf("after a jump, read = (%v, %t), expected the time without the jump and false", now, isAgreed)
 	}
+}
+
+func TestMinorityOfTheMembersNeitherReplacesNorConfirmsTheTime(t *testing.T) {
+	var jump time.Duration
+	readLocal := func() time.Time { return time.Now().Add(jump) }
+	running, restarted := New(readLocal), New(readLocal)
+	running.RecordOffsets(make([]time.Duration, 4), 2, 5)
+	running.RecordOffsets(make([]time.Duration, 1), 2, 5)
+	testutil.RequireEqual(t, "majority after a poll of one broker with the same time", running.HasMemberMajority(), true)
+
+	jump = 48 * time.Hour
+	for _, clock := range []*Clock{running, restarted} {
+		clock.RecordOffsets([]time.Duration{0}, 2, 5)
+		testutil.RequireEqual(t, "majority of two wrong clocks", clock.HasMemberMajority(), false)
+	}
+	testutil.RequireEqual(t, "error of the running clock", time.Until(running.Now()).Round(time.Hour), 0)
+	restarted.RecordOffsets([]time.Duration{0, -jump, -jump, -jump}, 2, 5)
+	testutil.RequireEqual(t, "majority once all answer", restarted.HasMemberMajority(), true)
+	testutil.RequireEqual(t, "error of the restarted clock", time.Until(restarted.Now()).Round(time.Hour), 0)
 }

@@ -16,6 +16,8 @@ const (
 	// memberPollInterval applies once the clocks agree and the ledger is upgraded.
 	memberPollInterval = 10 * time.Second
 	memberPollTimeout  = time.Second
+	// maxUnconfirmedDuration is how long a broker keeps its shards while no other confirms its clock.
+	maxUnconfirmedDuration = 5 * time.Second
 )
 
 // memberState is what brokers tell each other to agree on the time, the ledger's version and its erasures.
@@ -53,18 +55,23 @@ func (c *Service) ReadSettingsCopies(ctx context.Context) (copies []settings.Cop
 // followMembers keeps the clock agreed, and upgrades the ledger once every member supports that.
 func (c *Service) followMembers(ctx context.Context) {
 	var polledAt time.Time
+	confirmedAt := time.Now()
 	for running := true; running; running = pacing.WaitForAlignedTime(ctx, settlement.Interval) {
 		if !c.hasConverged() || time.Since(polledAt) > memberPollInterval {
 			polledAt = time.Now()
 			c.pollMembers(ctx)
+		}
+		if _, isAgreed := c.Clock.Read(); isAgreed || !c.Settings.IsLeader() {
+			confirmedAt = time.Now()
+		} else if time.Since(confirmedAt) > maxUnconfirmedDuration {
+			c.Node.MarkDegraded("no other broker confirms the clock")
 		}
 	}
 }
 
 // hasConverged reports whether the clocks agree and every member supports op.LatestVersion.
 func (c *Service) hasConverged() bool {
-	_, isAgreed := c.Clock.Read()
-	return isAgreed && c.supportsLatestVersion.Load()
+	return c.Clock.HasMemberMajority() && c.supportsLatestVersion.Load()
 }
 
 // This fails to compile if a version lies between the two that GetSupportedVersion can return.
@@ -93,12 +100,13 @@ func (c *Service) pollMembers(ctx context.Context) {
 		}
 	}
 	// After an override, this broker is a shard's only voter, and no other may exist to confirm its clock.
-	if _, isAgreed := c.Clock.Read(); !isAgreed && c.isOnlyVoter(&status) {
-		minClockCount = 1
+	memberCount := max(len(status.Members), len(c.listMembers()))
+	if !c.Clock.HasMemberMajority() && c.isOnlyVoter(&status) {
+		minClockCount, memberCount = 1, 1
 	}
 	// Offsets from a time before a pause or a jump of the local clock would be wrong.
 	if elapsed := c.Clock.ReadLocal().Round(0).Sub(start); elapsed.Abs() < 2*memberPollTimeout {
-		c.recordClockOffsets(offsets, minClockCount)
+		c.recordClockOffsets(offsets, minClockCount, memberCount)
 	}
 	c.recordMemberVersions(status.Members, versions)
 }
@@ -134,8 +142,8 @@ func (c *Service) isOnlyVoter(status *replica.Status) bool {
 	return false
 }
 
-func (c *Service) recordClockOffsets(offsets []time.Duration, minCount int) {
-	offset, isAgreed := c.Clock.RecordOffsets(offsets, minCount)
+func (c *Service) recordClockOffsets(offsets []time.Duration, minCount, memberCount int) {
+	offset, isAgreed := c.Clock.RecordOffsets(offsets, minCount, memberCount)
 	if isAgreed {
 		c.clockOffset.Set(offset.Seconds())
 	}

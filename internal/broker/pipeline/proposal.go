@@ -95,7 +95,11 @@ func (p *proposal) buildEntry() {
 	}
 	p.maintenance.AppendOperations(p.batch)
 	now, isTimeAgreed := owner.Clock.Read()
-	if !p.maintenance.IsEmpty() && isTimeAgreed && state.HasDuePromo(now) {
+	if !isTimeAgreed {
+		// An agreed time is never clamped, or one entry with a wrong date would decide all later ones.
+		now = state.ClampTime(now)
+	}
+	if !p.maintenance.IsEmpty() && owner.Clock.HasMemberMajority() && state.HasDuePromo(now) {
 		p.batch.Append(&op.ExpirePromo{})
 	}
 	var tariffFailure *protocol.Error

@@ -6,6 +6,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/broker/clusterclock"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
@@ -53,4 +54,23 @@ func TestNotFoundForAPayeeComesFromConfirmedState(t *testing.T) {
 	applyOperations(t, owner, &op.StartSession{Account: payee})
 	encodeRedeemed(newWorker(owner), p, &p.requests[0], nil, new(codec.NewEncoder(nil)))
 	testutil.RequireEqual(t, "code once the payee turns out to exist", p.redeemResults[0].Code, protocol.CodeUnavailable)
+}
+
+func TestUnconfirmedClockDatesNoBillingAndNoEntryBackwards(t *testing.T) {
+	owner := newOfflinePipeline(createCluster(t))
+	owner.Clock = clusterclock.New(func() time.Time { return time.Now().Add(-100 * 24 * time.Hour) })
+	applyOperations(t, owner, &op.Tick{})
+	p := newProposal(owner)
+	p.shard = owner.shards[0]
+	for _, operation := range []op.Operation{&op.ChargeBack{}, &op.Adjust{}, &op.LowerAllowance{}, &op.PayInvoice{}, &op.Erase{}} {
+		p.requests = append(p.requests, request{handler: requestHandlers[op.TypeRequest]})
+		p.addOperation(&p.requests[len(p.requests)-1], op.Request{Operation: operation})
+	}
+	p.buildEntry()
+	for _, r := range p.requests {
+		if r.failure == nil || r.failure.Reason != protocol.CodeUnavailable {
+			t.Errorf("%s has failure %v, expected %v", r.definition.Name, r.failure, protocol.CodeUnavailable)
+		}
+	}
+	testutil.RequireEqual(t, "age of the entry", time.Since(time.UnixMilli(testutil.Must(ledger.ReadEntryTime(p.entry)))).Round(time.Hour), 0)
 }

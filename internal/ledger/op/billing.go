@@ -72,7 +72,7 @@ type ChargeBack struct {
 }
 
 var chargeBackDefinition = define[ChargeBack](Definition{
-	Kind: 7, Name: "charge_back", Sender: SenderBroker, Outcomes: StoreRefusals,
+	Kind: 7, Name: "charge_back", Sender: SenderBroker, NeedsClock: true, Outcomes: StoreRefusals,
 })
 
 // Definition implements Operation.

@@ -12,7 +12,7 @@ type Erase struct {
 }
 
 var eraseDefinition = define[Erase](Definition{
-	Kind: 28, Name: "erase", Sender: SenderBroker, MinVersion: Version2, IsBulk: true, Outcomes: StoreAllOutcomes,
+	Kind: 28, Name: "erase", Sender: SenderBroker, MinVersion: Version2, IsBulk: true, NeedsClock: true, Outcomes: StoreAllOutcomes,
 })
 
 // Definition implements Operation.

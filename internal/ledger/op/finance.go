@@ -19,7 +19,7 @@ type Adjust struct {
 }
 
 var adjustDefinition = define[Adjust](Definition{
-	Kind: 22, Name: "adjust", Sender: SenderBroker, MinVersion: Version2, IsBulk: true, NeedsAccount: true, Outcomes: StoreRefusals,
+	Kind: 22, Name: "adjust", Sender: SenderBroker, MinVersion: Version2, IsBulk: true, NeedsAccount: true, NeedsClock: true, Outcomes: StoreRefusals,
 })
 
 // Definition implements Operation.
@@ -105,7 +105,7 @@ type LowerAllowance struct {
 }
 
 var lowerAllowanceDefinition = define[LowerAllowance](Definition{
-	Kind: 25, Name: "lower_allowance", Sender: SenderBroker, MinVersion: Version2, IsBulk: true, NeedsAccount: true, Outcomes: StoreRefusals,
+	Kind: 25, Name: "lower_allowance", Sender: SenderBroker, MinVersion: Version2, IsBulk: true, NeedsAccount: true, NeedsClock: true, Outcomes: StoreRefusals,
 })
 
 // Definition implements Operation.
@@ -133,7 +133,7 @@ type PayInvoice struct {
 }
 
 var payInvoiceDefinition = define[PayInvoice](Definition{
-	Kind: 26, Name: "pay_invoice", Sender: SenderBroker, MinVersion: Version2, IsBulk: true, NeedsAccount: true, Outcomes: StoreRefusals,
+	Kind: 26, Name: "pay_invoice", Sender: SenderBroker, MinVersion: Version2, IsBulk: true, NeedsAccount: true, NeedsClock: true, Outcomes: StoreRefusals,
 })
 
 // Definition implements Operation.

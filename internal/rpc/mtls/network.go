@@ -30,6 +30,8 @@ type Network struct {
 	Identity config.Identity
 	// WrapSocket, if set, replaces the socket of each connection to a broker before its handshake.
 	WrapSocket func(net.Conn) net.Conn
+	// ReadClock, if set, replaces the local clock in the verification of certificates.
+	ReadClock  func() time.Time
 	tls        *reload.Value[*tls.Config]
 	dialer     proxy.ContextDialer
 	getRestore func() config.Restore
@@ -91,6 +93,7 @@ func (n *Network) DialBroker(ctx context.Context, broker config.Node, protocol s
 		raw = n.WrapSocket(raw)
 	}
 	settings := n.tls.Get().Clone()
+	settings.Time = n.ReadClock
 	settings.ServerName, settings.NextProtos = identity.FormatServerName(), []string{formatProtocol(protocol, n.getRestore())}
 	connection := tls.Client(coalesce.Wrap(rawsocket.Wrap(raw)), settings)
 	if err := completeHandshake(ctx, connection); err != nil {
@@ -104,6 +107,7 @@ func (n *Network) DialBroker(ctx context.Context, broker config.Node, protocol s
 // protocols, or empty if the other node named none. On an error, raw is closed.
 func (n *Network) AcceptNode(ctx context.Context, raw net.Conn, protocols ...string) (*tls.Conn, config.Identity, error) {
 	settings := n.tls.Get().Clone()
+	settings.Time = n.ReadClock
 	selectSettings := func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		settings.NextProtos = addOfferedNames(protocols, hello.SupportedProtos)
 		return settings, nil

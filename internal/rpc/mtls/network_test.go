@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
@@ -104,5 +105,26 @@ func TestDialFindsTheBrokerAtEitherAddress(t *testing.T) {
 			}
 		}
 		testutil.RequireEqual(t, "count of failed dials", failureCount, testCase.expectedFailureCount)
+	}
+}
+
+func TestCertificatesAreCheckedByTheGivenClock(t *testing.T) {
+	cluster := authoritytest.CreateCluster(t)
+	for _, isServerEarly := range []bool{false, true} {
+		server, client := loadNetwork(t, cluster, config.RoleBroker), loadNetwork(t, cluster, config.RoleGateway)
+		early := map[bool]*mtls.Network{false: client, true: server}[isServerEarly]
+		early.ReadClock = func() time.Time { return time.Now().Add(-48 * time.Hour) }
+		listener := testutil.Must(net.Listen("tcp", "127.0.0.1:0"))
+		go func() {
+			if connection, err := client.DialBroker(t.Context(), config.Node{ID: 1, Address: listener.Addr().String()}, "test"); err == nil {
+				connection.Close()
+			}
+		}()
+		raw := testutil.Must(listener.Accept())
+		if _, _, err := server.AcceptNode(t.Context(), raw, "test"); err == nil {
+			t.Errorf("with isServerEarly = %t, a certificate was accepted before its validity", isServerEarly)
+		}
+		raw.Close()
+		listener.Close()
 	}
 }

@@ -1,0 +1,18 @@
+# K66: Wrong clocks expired promo early, accepted expired tokens, misdated writes and stranded a leader
+
+**Found by** two testers, which are models, by shifting the clocks of real processes.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Two wrong clocks of five expired 56 of 200 gifts a day early | The majority was that of the brokers that had answered one poll | Only a majority of all members replaces an agreed time. Expiry needs that majority also on a broker that has just started |
+| A restarted broker, 100 days behind, accepted an expired admin token, and dated a chargeback so that statements omitted it | Without an agreement it used its own clock, and only deposits and purchases waited for one | Corrections, chargebacks, invoices and erasures wait too. Until then, tokens and entries get no time before the last entry |
+| A leader whose clock left the validity of the certificates refused every new connection, and its windows ran out | TLS used the local clock, and the poll that would have corrected it needs a new connection | Certificates are checked by the agreed time, which survives a jump |
+
+A leader whose clock stays unconfirmed for 5 s is degraded, so that a broker with a confirmed one takes its shards. It is not failed: if no clock is confirmed, it keeps them.
+Clamping every entry to the last one's time was rejected, because one jump forwards would then be permanent.
+
+**What remains.** For those 5 s, or while no broker's time is confirmed, a clock that is ahead dates earnings too late. A broker with a clock that is behind and without any replica can accept an expired token for reads.
+
+**Cost.** More of billing's writes answer `unavailable` in the second after a broker's start. Promo does not expire while half of the members are unreachable, although it funds no new chain.
+
+**Tests.** `TestMinorityOfTheMembersNeitherReplacesNorConfirmsTheTime`, `TestUnconfirmedClockDatesNoBillingAndNoEntryBackwards` and `TestCertificatesAreCheckedByTheGivenClock`.
