@@ -50,11 +50,28 @@ func (s *Shard) expirePromo(*op.ExpirePromo, *Result) protocol.Code {
 		lot := &s.lots.editRow(&s.versions, heap.Pop(&s.expiries).(expiry).lotIndex).value
 		row := s.accounts.editRow(&s.versions, lot.accountIndex)
 		if lot.isDue = 1; lot.remaining > 0 {
-			s.prepareDueLot(row, payword.Promo)
+			s.prepareDueLot(row, payword.Promo, lot.expiresAt)
 		}
 		s.collectLots(row, payword.Promo, 0)
 	}
 	return protocol.CodeOK
+}
+
+func (s *Shard) isOverdue(lot *lot) bool {
+	return lot.cause == causeExpiry && lot.expiresAt <= s.entry.wallMillis/1000
+}
+
+// computeOverduePromo returns the available promo that an op.ExpirePromo would take from the account now.
+// The leader adds that operation only with a tick, and only if most members agree on the time.
+func (s *Shard) computeOverduePromo(row *accountRow) int64 {
+	funds := s.editFunds(row)
+	var overdue int64
+	for _, lotRow := range s.listLots(funds, payword.Promo) {
+		if lot := &lotRow.value; s.isOverdue(lot) {
+			overdue += lot.remaining
+		}
+	}
+	return min(max(0, overdue-s.readEarlierEscrow(row, funds, payword.Promo)), row.value.available.Promo)
 }
 
 // HasDuePromo reports whether an op.ExpirePromo at the time now would have an effect.

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"math"
+
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
@@ -70,9 +72,9 @@ func (s *Shard) reclaimDeposits(operation op.Referenced, record depositRecord, c
 		funds, row := s.ensureFunds(accountIndex), s.accounts.editRow(&s.versions, accountIndex)
 		amount := computeAmount(funds.getDeposits(&row.value, record.class) - s.sumDueLots(funds, record.class))
 		if record.class == payword.Promo {
-			s.reduceExpiringLots(funds, amount, false)
+			s.reduceExpiringLots(funds, amount, func(lot *lot) bool { return lot.isDue == 0 })
 		}
-		s.prepareDueLot(row, record.class)
+		s.prepareDueLot(row, record.class, math.MaxInt64)
 		if cause == causeLowering {
 			s.recordBillingOperation(accountIndex, record.class, billingLowering, record.requested, reference)
 		} else if history := s.updateBillingHistory(accountIndex, record.class); history != nil {

@@ -276,3 +276,14 @@ func TestBillingOperationsThatMoveNothingHaveAnEvent(t *testing.T) {
 	}
 	expectEqual(t, "level", events[0].Level, 70)
 }
+
+func TestPromoFundsNoChainAfterItsDateEvenBeforeItIsTaken(t *testing.T) {
+	a := newOracleAccount(newOracleFixture(t), 0)
+	a.fundAccount(a.account, payword.Promo, 200)
+	a.applyOperation(&op.DepositExpiring{Account: a.account, Reference: a.makeReference(), Amount: 1000, ExpiresAt: a.now.Unix() + 1})
+	a.now = a.now.Add(time.Second)
+	expectEqual(t, "tokens of the permanent promo", a.openChain(payee, 10).Length, 2)
+	expectEqual(t, "code of a further chain", a.applyOpen(a.buildOpen(payee, 10)).Grants[0].Code, protocol.CodeEscrowLimit)
+	a.expirePromo()
+	expectEqual(t, "expired promo", a.expectBalanced().Totals.PromoExpired, 1000)
+}

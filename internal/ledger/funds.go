@@ -164,6 +164,11 @@ func (s *Shard) debitAvailable(row *accountRow, class payword.Class, amount int6
 func (s *Shard) useUnclaimedDeposits(row *accountRow, class payword.Class, amount int64) {
 	funds := s.editFunds(row)
 	dueSum := s.sumDueLots(funds, class)
+	for _, lotRow := range s.listLots(funds, class) {
+		if lot := &lotRow.value; s.version >= op.Version4 && lot.isDue == 0 && s.isOverdue(lot) {
+			dueSum += lot.remaining
+		}
+	}
 	used := min(amount, max(0, funds.getDeposits(&row.value, class)-dueSum))
 	if funds.addDeposits(class, -used); dueSum > 0 {
 		s.recordLaterUse(row, class, used)
@@ -176,7 +181,7 @@ func (s *Shard) recordSettlement(row *accountRow, record *escrowRecord, consumed
 	isLater := s.chargeSettledChain(row, funds, record, consumed)
 	if record.class == payword.Promo {
 		funds.promoEscrow -= record.value()
-		s.reduceExpiringLots(funds, consumed, !isLater)
+		s.reduceExpiringLots(funds, consumed, func(lot *lot) bool { return !isLater || lot.isDue == 0 && !s.isOverdue(lot) })
 	}
 }
 
@@ -200,10 +205,10 @@ func (s *Shard) sumDueLots(funds *funds, class payword.Class) (sum int64) {
 	return sum
 }
 
-// reduceExpiringLots removes up to amount from the expiring lots, earliest first.
-func (s *Shard) reduceExpiringLots(funds *funds, amount int64, includesDue bool) {
+// reduceExpiringLots removes up to amount from the expiring lots that includes selects, earliest first.
+func (s *Shard) reduceExpiringLots(funds *funds, amount int64, includes func(*lot) bool) {
 	for _, row := range s.listLots(funds, payword.Promo) {
-		if lot := &row.value; lot.cause == causeExpiry && (includesDue || lot.isDue == 0) {
+		if lot := &row.value; lot.cause == causeExpiry && includes(lot) {
 			part := min(amount, lot.remaining)
 			lot.remaining, amount = lot.remaining-part, amount-part
 		}

@@ -20,6 +20,8 @@ type laterFunds struct {
 	// escrow is the value of the chains with the current tag, which epoch selects.
 	escrow int64
 	epoch  uint64
+	// taggedAt is the time of the first of them, in Unix seconds.
+	taggedAt int64
 	// use was charged to deposits since the last correction. Other credit pays for it
 	// instead, as far as earlier chains turn out to have used those deposits.
 	use int64
@@ -42,10 +44,22 @@ func (s *Shard) findLaterFunds(row *accountRow, class payword.Class) *laterFunds
 	return nil
 }
 
-// tagLaterChain tags the new chain of record, whose payer has flagHasLots, if a lot of its class waits.
+func (s *Shard) hasWaitingLot(row *accountRow, class payword.Class) bool {
+	for _, lotRow := range s.listLots(s.editFunds(row), class) {
+		if lot := &lotRow.value; lot.remaining > 0 && (lot.isDue == 1 || s.isOverdue(lot)) {
+			return true
+		}
+	}
+	return false
+}
+
+// tagLaterChain tags the new chain of record, whose payer has flagHasLots, if a lot of its class waits or is overdue.
 func (s *Shard) tagLaterChain(row *accountRow, record *escrowRecord) {
-	if s.version >= op.Version4 && record.class != payword.Allowance && s.sumDueLots(s.editFunds(row), record.class) > 0 {
+	if s.version >= op.Version4 && record.class != payword.Allowance && s.hasWaitingLot(row, record.class) {
 		later := s.laterEscrows.ensureValue(&s.versions, &row.key).selectClass(record.class)
+		if later.escrow == 0 {
+			later.taggedAt = s.entry.wallMillis / 1000
+		}
 		later.escrow, record.payeeBucket = later.escrow+record.value(), record.payeeBucket|later.computeTag()<<escrowTagShift
 	}
 }
@@ -85,11 +99,11 @@ func (s *Shard) chargeSettledChain(row *accountRow, funds *funds, record *escrow
 	return false
 }
 
-// prepareDueLot runs before a further lot of class becomes due, for which all use and all chains are earlier.
+// prepareDueLot runs before a further lot of class becomes due as of dueAt, in Unix seconds, for which all use and the chains before then are earlier.
 // Cash keeps its tags: a lot of it waits only while all deposits are in escrow, so they fund no tagged chain.
-func (s *Shard) prepareDueLot(row *accountRow, class payword.Class) {
+func (s *Shard) prepareDueLot(row *accountRow, class payword.Class, dueAt int64) {
 	if later := s.findLaterFunds(row, class); later != nil {
-		if later.use = 0; class == payword.Promo && later.escrow > 0 {
+		if later.use = 0; class == payword.Promo && later.escrow > 0 && later.taggedAt < dueAt {
 			later.escrow, later.epoch = 0, later.epoch+1
 		}
 	}

@@ -72,7 +72,7 @@ func (s *simulation) checkEvent(event *Event) {
 		shard := s.shards[s.findShard(event.Account)]
 		index, _ := shard.accounts.findRow((*[16]byte)(&event.Account))
 		row := shard.accounts.readRow(index)
-		s.finance.isLaterChain[event.Chain] = shard.version >= op.Version4 && row.value.flags&flagHasLots != 0 && shard.sumDueLots(shard.editFunds(row), class) > 0
+		s.finance.isLaterChain[event.Chain] = shard.version >= op.Version4 && row.value.flags&flagHasLots != 0 && shard.hasWaitingLot(row, class)
 	case EventSettled:
 		if s.finance.isLaterChain[event.Chain] {
 			*earnings = max(0, *earnings-event.Amount)

@@ -145,7 +145,13 @@ func (s *Shard) escrowChain(session *session, row *accountRow, request *op.Chain
 		return protocol.CodeOverflow
 	}
 	record := escrowRecord{payerIndex: session.accountIndex, price: session.price}
+	var overdue int64
+	if payer.flags&flagHasLots != 0 && s.version >= op.Version4 {
+		overdue = s.computeOverduePromo(row)
+	}
+	payer.available.Promo -= overdue
 	payer.grantChain(&record, request, useCash)
+	payer.available.Promo += overdue
 	if record.length == 0 {
 		if payer.escrow > 0 {
 			return protocol.CodeEscrowLimit
