@@ -48,6 +48,9 @@ type epoch struct {
 	deadline time.Duration
 }
 
+// closedDeadline is that of a range whose chains have expired and are closed, while an earlier epoch awaits its seal.
+const closedDeadline = 0
+
 // sealProgress is the part that both sides of a stream of chains keep.
 type sealProgress struct {
 	// generation is that of the payer's shard.

@@ -80,6 +80,47 @@ func (s *Shard) sealDueEpochs(payerShard uint16, received *receivedChains) {
 		received.marks.dropBefore(end)
 		s.sendItem(payerShard, settlementItem{kind: itemSealed, generation: received.generation, sequence: end})
 	}
+	if s.version >= op.Version4 {
+		s.closeOvertakingEpoch(payerShard, received)
+	}
+}
+
+// maxOvertakingChainsPerTick bounds the time for which closeOvertakingEpoch delays the shard.
+const maxOvertakingChainsPerTick = 1 << 14
+
+// closeOvertakingEpoch closes chains of the first epoch that is due behind one with longer windows. A seal
+// covers all earlier chains, so these are closed one by one, and their range gets closedDeadline.
+func (s *Shard) closeOvertakingEpoch(payerShard uint16, received *receivedChains) {
+	index := slices.IndexFunc(received.epochs, func(next epoch) bool { return next.deadline != closedDeadline && next.deadline <= s.servingTime })
+	if index < 1 {
+		return
+	}
+	start := received.sealed
+	for _, earlier := range received.epochs[:index] {
+		start = max(start, earlier.end)
+	}
+	end := min(max(received.epochs[index].end, start), start+maxOvertakingChainsPerTick)
+	for sequence := start; sequence < end; sequence++ {
+		if mark, block := received.marks.editChain(&s.versions, sequence); mark != nil {
+			item := settlementItem{kind: itemClosed, generation: received.generation, sequence: sequence, value: uint32(*mark)}
+			received.marks.closeChain(mark, block)
+			s.sendItem(payerShard, item)
+		}
+	}
+	if end >= received.epochs[index].end {
+		received.epochs = slices.Delete(received.epochs, index, index+1)
+	}
+	if received.epochs[index-1].deadline == closedDeadline {
+		received.epochs[index-1].end = end
+	} else {
+		received.epochs = slices.Insert(received.epochs, index, epoch{end: end, deadline: closedDeadline})
+	}
+}
+
+// isClosedByItsWindow reports whether closeOvertakingEpoch has passed sequence, which is not sealed.
+func (r *receivedChains) isClosedByItsWindow(sequence uint64) bool {
+	index := slices.IndexFunc(r.epochs, func(next epoch) bool { return sequence < next.end })
+	return index >= 0 && r.epochs[index].deadline == closedDeadline
 }
 
 // refundSealedChains refunds in full the open chains below end.

@@ -43,7 +43,9 @@ func (s *Shard) redeemClaim(payeeIndex uint32, payee *accountRow, claim *op.Clai
 		return Credit{Code: protocol.CodeExpired}
 	}
 	mark, block := received.marks.editChain(&s.versions, claim.Sequence)
-	if mark == nil {
+	if mark == nil && s.version >= op.Version4 && received.isClosedByItsWindow(claim.Sequence) {
+		return Credit{Code: protocol.CodeExpired}
+	} else if mark == nil {
 		return Credit{Code: protocol.CodeAlreadyFinal}
 	}
 	tokenCount := max(claim.Index, *mark) - *mark
