@@ -28,6 +28,8 @@ const (
 	writeTimeout = 10 * time.Second
 	// finalWriteTimeout limits the write of the last replies of a connection.
 	finalWriteTimeout = 200 * time.Millisecond
+	// maxGatewaySilence is several heartbeats of a gateway.
+	maxGatewaySilence = 2 * time.Second
 )
 
 // connection serves the batch protocol to one router.
@@ -48,6 +50,8 @@ type connection struct {
 	// requestsTracker is constant after the hello. trackerSession is nil until the tracker is offered.
 	requestsTracker bool
 	trackerSession  atomic.Pointer[tracker.Session]
+	// receivedAt is the time from the start of the process to the last packet, if requestsTracker.
+	receivedAt atomic.Int64
 
 	mutex  sync.Mutex
 	output []byte
@@ -84,6 +88,22 @@ func (p *Pipeline) broadcast(send func(*connection)) {
 	for c := range p.connections {
 		send(c)
 	}
+}
+
+var processStart = time.Now()
+
+// isReachableByViewers reports whether a connection could carry a redemption. A gateway that uses
+// the tracker sends a packet several times a second, so a silent one has hung or is cut off.
+func (p *Pipeline) isReachableByViewers(now time.Time) bool {
+	p.connectionMutex.Lock()
+	defer p.connectionMutex.Unlock()
+	for c := range p.connections {
+		isSilent := c.requestsTracker && now.Sub(processStart)-time.Duration(c.receivedAt.Load()) > maxGatewaySilence
+		if c.kind == kindUndeclared || c.kind == kindGateway && !isSilent && p.acceptsGateways.Load() {
+			return true
+		}
+	}
+	return false
 }
 
 // BroadcastMetadata sends the active settings to every router.
@@ -146,6 +166,7 @@ func (c *connection) readPackets(reader io.Reader) error {
 		session := c.trackerSession.Load()
 		if session != nil {
 			session.RecordPacket()
+			c.receivedAt.Store(int64(time.Since(processStart)))
 		}
 		switch kind {
 		case wire.PacketTracker, wire.PacketUrgentTracker:

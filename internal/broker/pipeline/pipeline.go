@@ -188,6 +188,7 @@ func (p *Pipeline) enqueue(batch *inboundBatch) {
 
 // EnqueueMaintenance adds the broker's own operations to the next entry of shard.
 func (p *Pipeline) EnqueueMaintenance(shard uint16, work settlement.Maintenance) {
+	work.IsUnreachable = !p.isReachableByViewers(time.Now())
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.queues[shard].maintenance = work

@@ -74,3 +74,15 @@ func TestUnconfirmedClockDatesNoBillingAndNoEntryBackwards(t *testing.T) {
 	}
 	testutil.RequireEqual(t, "age of the entry", time.Since(time.UnixMilli(testutil.Must(ledger.ReadEntryTime(p.entry)))).Round(time.Hour), 0)
 }
+
+func TestServingTimeCountsOnlyWhileAGatewayIsConnected(t *testing.T) {
+	owner := newOfflinePipeline(createCluster(t))
+	owner.AcceptGateways()
+	now, gateway := time.Now().Add(time.Hour), &connection{kind: kindGateway, requestsTracker: true}
+	owner.connections[&connection{kind: kindPrivileged}] = struct{}{}
+	testutil.RequireEqual(t, "reachable with only a broker", owner.isReachableByViewers(now), false)
+	owner.connections[gateway] = struct{}{}
+	gateway.receivedAt.Store(int64(now.Sub(processStart)))
+	testutil.RequireEqual(t, "reachable with a gateway", owner.isReachableByViewers(now.Add(time.Second)), true)
+	testutil.RequireEqual(t, "reachable with a silent gateway", owner.isReachableByViewers(now.Add(2*maxGatewaySilence)), false)
+}

@@ -40,6 +40,8 @@ const _ = uint(op.MaxPayloadSize - ledger.MaxSettlementSize)
 type Maintenance struct {
 	elapsed          time.Duration
 	acknowledgements []acknowledgement
+	// IsUnreachable keeps the elapsed time from counting as serving time, because no viewer could redeem in it.
+	IsUnreachable bool
 }
 
 type acknowledgement struct {
@@ -55,7 +57,9 @@ func (m *Maintenance) AppendOperations(batch *ledger.Batch) {
 	for _, next := range m.acknowledgements {
 		batch.Append(next.cursor.BuildAcknowledge(next.destination))
 	}
-	if !m.IsEmpty() {
+	if m.IsUnreachable {
+		batch.Append(&op.Tick{})
+	} else if !m.IsEmpty() {
 		batch.Append(&op.Tick{Elapsed: m.elapsed})
 	}
 }
