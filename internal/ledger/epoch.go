@@ -154,6 +154,9 @@ func (s *Shard) startGeneration(start *op.StartGeneration, result *Result) proto
 		})
 		counterpart.startIssuing(start.Generation)
 	}
+	for index := range s.sessionNames.rowCount {
+		s.recordEndedSession(index)
+	}
 	s.mayHaveLostEntries = s.mayHaveLostEntries || !start.IsConsistent
 	s.generation, s.sessions, s.sessionCursor = start.Generation, table[session]{}, 0
 	s.sessionNames, s.assignments, s.assignmentCursor = table[uint64]{}, table[assignmentRow]{}, 0

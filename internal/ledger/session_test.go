@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -44,5 +45,43 @@ func TestSessionReuseIsEqualAfterARestore(t *testing.T) {
 		f.serveFor(time.Second)
 		expectEqual(t, "hash of the restored replica", hashShard(restored), hashShard(f.shards[0]))
 		restoreShard(t, restored, encodeSnapshot(t, restored.Snapshot()))
+	}
+}
+
+func TestLateCopyOfAFirstOpenStartsNoEndedSession(t *testing.T) {
+	t.Parallel()
+	expire := func(d *device) {
+		d.shards[0].servingTime += DefaultPolicy().SessionTimeout + time.Second
+		for range 2 * MaxSessionsPerAccount {
+			d.startDevice(payee)
+		}
+	}
+	for name, sendAndEnd := range map[string]func(d *device, first *protocol.Open){
+		"timeout": func(d *device, first *protocol.Open) {
+			d.applyOpen(first)
+			expire(d)
+		},
+		"restore": func(d *device, first *protocol.Open) {
+			d.applyOpen(first)
+			d.applyBatch(0, func(b *Batch) { b.Append(&op.StartGeneration{Generation: 1}) })
+		},
+		"refusal": func(d *device, first *protocol.Open) {
+			for range MaxSessionsPerAccount {
+				d.startDevice(payer)
+			}
+			expectEqual(d.t, "code of the first attempt", d.applyOpen(first).Code, protocol.CodeUnknownSession)
+			expire(d)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := &device{fixture: newOracleFixture(t), account: payer, session: payword.NewClientSession()}
+			d.fundAccount(payer, payword.Cash, 1e9)
+			first := d.buildOpen(payee, 5)
+			sendAndEnd(d, first)
+			restoreShard(t, d.shards[0], encodeSnapshot(t, d.shards[0].Snapshot()))
+			balance := d.getBalance(payer)
+			expectEqual(t, "code of the late copy", d.applyOpen(first).Code, protocol.CodeUnknownSession)
+			expectEqual(t, "balance", d.getBalance(payer), balance)
+		})
 	}
 }

@@ -139,6 +139,8 @@ type state struct {
 	// sessionNames has the Number of each session that its client named, or 0. It
 	// is indexed like sessions, and may be shorter.
 	sessionNames table[uint64]
+	// endedSessions has the client-named sessions that have lost their row or were refused, from op.Version4. Its values are 0.
+	endedSessions recentTable[uint8]
 	// sessionCursor is the next session row to examine for reuse.
 	sessionCursor uint32
 	sessionIndex  sessionIndex

@@ -39,7 +39,7 @@ func (s *Shard) Snapshot() *Snapshot {
 	snapshot.appliedWrites.referenceTable, snapshot.refusedWrites.referenceTable = s.appliedWrites.cloneRows(), s.refusedWrites.cloneRows()
 	snapshot.topUpLists, snapshot.assumedAllowances = keyedTable[topUpList]{table: s.topUpLists.clone()}, keyedTable[int64]{table: s.assumedAllowances.clone()}
 	snapshot.billingHistories, snapshot.billingRecords = keyedTable[billingHistory]{table: s.billingHistories.clone()}, s.billingRecords.clone()
-	snapshot.laterEscrows = keyedTable[laterEscrow]{table: s.laterEscrows.clone()}
+	snapshot.laterEscrows, snapshot.endedSessions.referenceTable = keyedTable[laterEscrow]{table: s.laterEscrows.clone()}, s.endedSessions.cloneRows()
 	snapshot.counterparts = make([]counterpart, len(s.counterparts))
 	for index := range s.counterparts {
 		snapshot.counterparts[index] = s.counterparts[index].clone()

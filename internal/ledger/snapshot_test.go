@@ -35,6 +35,7 @@ func TestRowsHaveNoPadding(t *testing.T) {
 	expectRowSize[keyedRow[billingHistory]](t, 72)
 	expectRowSize[billingRecord](t, 32)
 	expectRowSize[keyedRow[laterEscrow]](t, 80)
+	expectRowSize[keyedRow[uint8]](t, 17)
 	expectRowSize[session](t, 112)
 	expectRowSize[keyedRow[funds]](t, 48)
 	expectRowSize[keyedRow[lot]](t, 64)

@@ -73,6 +73,7 @@ func (s *state) Transcode(c *codec.Codec) {
 	}
 	if s.version >= op.Version4 {
 		c.Fields(24).Int64((*int64)(&s.writes.rotatedAt)).Int64((*int64)(&s.appliedWrites.rotatedAt)).Int64((*int64)(&s.refusedWrites.rotatedAt)).End()
+		c.Int64((*int64)(&s.endedSessions.rotatedAt))
 		c.Uint32(&s.freeBillingRecordNumber)
 	}
 }
@@ -133,7 +134,7 @@ func (s *state) listSections() []section {
 	}
 	if s.version >= op.Version4 {
 		sections = append(sections, &s.appliedWrites.current.table, &s.appliedWrites.previous.table, &s.refusedWrites.current.table, &s.refusedWrites.previous.table,
-			&s.billingHistories.table, &s.billingRecords, &s.laterEscrows.table)
+			&s.billingHistories.table, &s.billingRecords, &s.laterEscrows.table, &s.endedSessions.current.table, &s.endedSessions.previous.table)
 	}
 	for counterpartIndex := range s.counterparts {
 		counterpart := &s.counterparts[counterpartIndex]
@@ -301,6 +302,7 @@ func readState(input io.Reader) (*state, error) {
 	s.refusedWrites.rebuildIndex()
 	s.billingHistories.rebuildIndex()
 	s.laterEscrows.rebuildIndex()
+	s.endedSessions.rebuildIndex()
 	s.topUpLists.rebuildIndex()
 	s.assumedAllowances.rebuildIndex()
 	s.rebuildSessionIndex()

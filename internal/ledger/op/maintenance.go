@@ -93,7 +93,7 @@ func (o *SetMetadata) Transcode(c *codec.Codec) {
 	c.Bytes("metadata", &o.Record, math.MaxInt32)
 }
 
-// StartGeneration must be the first operation on a shard that may have lost
+// StartGeneration must be the first operation, but for an Upgrade, on a shard that may have lost
 // committed entries. It ends all sessions and tells every shard which chains
 // survived. A repeat sets Duplicate.
 type StartGeneration struct {

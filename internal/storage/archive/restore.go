@@ -236,8 +236,9 @@ func (r *Restored) startGeneration(editMetadata func([]byte) ([]byte, error)) er
 	r.ID = hex.EncodeToString(restoreID[:])
 	incarnation := 1 + rand.Uint32N(ledger.MaxIncarnation)
 	for _, shard := range r.Shards {
-		batch.Append(&op.StartGeneration{Generation: r.Generation, IsConsistent: r.Consistent})
+		// Only the latest version keeps the names of the sessions that the generation ends.
 		batch.Append(&op.Upgrade{Version: op.LatestVersion})
+		batch.Append(&op.StartGeneration{Generation: r.Generation, IsConsistent: r.Consistent})
 		if stored := shard.Ledger.Read(&op.GetMetadata{}); editMetadata != nil && len(stored.Record) > 0 {
 			record, err := editMetadata(stored.Record)
 			if err != nil {
