@@ -37,18 +37,29 @@ func (c lossyConn) ReadFrame() ([]byte, error) {
 
 func TestJoinWhoseReplyAndGatewayAreLostStrandsNoEscrow(t *testing.T) {
 	t.Parallel()
+	t.Run("uploaders on another gateway", func(t *testing.T) { testLostJoin(t, false) })
+	t.Run("uploaders on the lost gateway", func(t *testing.T) { testLostJoin(t, true) })
+}
+
+func testLostJoin(t *testing.T, sharesGateway bool) {
+	t.Parallel()
 	h := startCluster(t)
+	var gatewayIndex atomic.Int32
+	listGateway := func(ctx context.Context) (*client.Directory, error) {
+		return client.StaticGateways(h.Config.Gateways[gatewayIndex.Load()].Address)(ctx)
+	}
+	uploaderDirectory := listGateway
+	if !sharesGateway {
+		uploaderDirectory = client.StaticGateways(h.Config.Gateways[1].Address)
+	}
 	var uploaders []swarmMember
 	for range 6 {
-		uploaders = append(uploaders, h.joinSwarmThrough(client.StaticGateways(h.Config.Gateways[1].Address), h.createAccount(payword.Cash, 0), 5000))
+		uploaders = append(uploaders, h.joinSwarmThrough(uploaderDirectory, h.createAccount(payword.Cash, 0), 5000))
 	}
-	var gatewayIndex atomic.Int32
 	dialer, peers := new(lossyDialer), make(chan []client.Candidate, 8)
 	joiner := h.connectDevice(h.createAccount(payword.Allowance, ampleFunds), 0, func(settings *client.Config) {
 		dialer.Dialer, settings.Dialer = settings.Dialer, dialer
-		settings.Directory = func(ctx context.Context) (*client.Directory, error) {
-			return client.StaticGateways(h.Config.Gateways[gatewayIndex.Load()].Address)(ctx)
-		}
+		settings.Directory = listGateway
 		settings.Handlers.Peers = func(candidates []client.Candidate) { peers <- candidates }
 	})
 	testutil.RequireNoError(t, joiner.Announce(client.Announce{Title: "title", Transports: 1}))

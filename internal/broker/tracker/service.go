@@ -51,7 +51,8 @@ type Service struct {
 	// routes holds the sessions that have registered.
 	routes map[wire.Route]*Session
 	// offerBuckets holds only the buckets that were not full at the last sweep.
-	offerBuckets map[payword.AccountID]ratelimit.Bucket
+	offerBuckets    map[payword.AccountID]ratelimit.Bucket
+	broadcastBucket ratelimit.Bucket
 	// unflushed holds the sessions whose output waits for flushTimer.
 	unflushed   []*Session
 	pacer       pacing.Pacer

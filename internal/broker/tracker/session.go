@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
+	"github.com/novellastream/chunkpay/internal/base/ratelimit"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
+	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -304,6 +306,17 @@ func (g *Session) handleSeedOffer(peer protocol.PeerID, message protocol.RawMess
 	return nil
 }
 
+// broadcastLimit bounds the releases that a tracker sends to all gateways.
+var broadcastLimit = ratelimit.NewLimitPerSecond(500, 10*time.Second)
+
+// chargeOffer reports whether account is within its limit on offers.
+func (s *Service) chargeOffer(account payword.AccountID, now time.Duration) bool {
+	bucket := s.offerBuckets[account]
+	isAdmitted := s.offerLimit.Take(&bucket, 1, now) == 0
+	s.offerBuckets[account] = bucket
+	return isAdmitted
+}
+
 // handleRelay passes a signal to the gateway of receiver. All gateways send the signals
 // of an account to one tracker, so its limit on offers holds across them.
 func (g *Session) handleRelay(receiver protocol.PeerID, message protocol.RawMessage, now time.Duration) error {
@@ -312,13 +325,16 @@ func (g *Session) handleRelay(receiver protocol.PeerID, message protocol.RawMess
 		return err
 	}
 	s, signal := g.service, &relay.Signal
-	destination := s.routes[wire.FindRoute(receiver)]
-	admitted := destination != nil
-	if admitted && signal.Kind == protocol.SignalOffer {
-		bucket := s.offerBuckets[signal.Account]
-		admitted = s.offerLimit.Take(&bucket, 1, now) == 0
-		s.offerBuckets[signal.Account] = bucket
+	if receiver == wire.PayeeOfRelease {
+		if signal.Kind == protocol.SignalRelease && s.chargeOffer(signal.Account, now) && broadcastLimit.Take(&s.broadcastBucket, 1, now) == 0 {
+			for _, destination := range s.routes {
+				destination.queueItem(receiver, message, maxRelayBacklog)
+			}
+		}
+		return nil
 	}
+	destination := s.routes[wire.FindRoute(receiver)]
+	admitted := destination != nil && (signal.Kind != protocol.SignalOffer || s.chargeOffer(signal.Account, now))
 	if admitted && destination.queueItem(receiver, message, maxRelayBacklog) {
 		return nil
 	}

@@ -143,6 +143,9 @@ func (t *joinTable) handleJoinOpened(reply protocol.RawMessage) {
 	if j.state == joinReleasing && (j.request.Release || !isRecovered) {
 		t.hub.releases.releaseCommitments(j.peer, assigned.Payees, assigned.Opened.Results)
 	}
+	if isRecovered && (j.request.Release || j.state != joinReleasing) {
+		t.hub.releases.releaseRecovered(j.peer, assigned.Opened.Results)
+	}
 	t.answerJoin(j, &protocol.Joined{Peers: j.peers, Recovered: isRecovered, Payees: assigned.Payees, Opened: assigned.Opened})
 }
 

@@ -73,12 +73,35 @@ func (r *releaser) releaseCommitments(payer protocol.PeerID, payees []protocol.P
 		if result.Code != protocol.CodeOK {
 			continue
 		}
-		account := result.Commitment.Terms.Payer
-		if tracker := r.hub.trackers.SelectTracker(account[:]); tracker != nil {
-			signal := protocol.Signal{Peer: payer, Account: account, Kind: protocol.SignalRelease, Payload: codec.Append(nil, &result.Commitment)}
-			r.hub.trackers.SendRelay(tracker, payees[index], &wire.Relay{Signal: signal})
-		}
+		r.sendRelease(payer, payees[index], &result.Commitment)
 		r.scheduleCancellation(&result.Commitment)
+	}
+}
+
+func (r *releaser) sendRelease(payer, payee protocol.PeerID, commitment *payword.Commitment) {
+	account := commitment.Terms.Payer
+	if tracker := r.hub.trackers.SelectTracker(account[:]); tracker != nil {
+		signal := protocol.Signal{Peer: payer, Account: account, Kind: protocol.SignalRelease, Payload: codec.Append(nil, commitment)}
+		r.hub.trackers.SendRelay(tracker, payee, &wire.Relay{Signal: signal})
+	}
+}
+
+// recoveredReleaseDelays cover the reconnection of the viewers of a failed gateway, also under overload.
+var recoveredReleaseDelays = [...]time.Duration{5 * time.Second, 20 * time.Second, 90 * time.Second}
+
+// releaseRecovered releases the commitments of a join that another connection has made. If its
+// gateway has failed, so have the peer IDs of the payees on it, so these releases go by account.
+func (r *releaser) releaseRecovered(payer protocol.PeerID, results []protocol.OpenResult) {
+	for _, delay := range recoveredReleaseDelays {
+		time.AfterFunc(delay, func() {
+			r.hub.Update(func() {
+				for index := range results {
+					if results[index].Code == protocol.CodeOK && !r.hub.closed {
+						r.sendRelease(payer, wire.PayeeOfRelease, &results[index].Commitment)
+					}
+				}
+			})
+		})
 	}
 }
 

@@ -35,7 +35,7 @@ func (r *signalRelay) handleSignal(v *viewer, message protocol.RawMessage) *prot
 	signal.Peer, signal.Account = v.peer, v.account.ID
 	// Choosing by account spreads the signals of a popular title over all brokers.
 	tracker := r.hub.trackers.SelectTracker(v.account.ID[:])
-	admitted := tracker != nil && receiver != v.peer
+	admitted := tracker != nil && receiver != v.peer && receiver != wire.PayeeOfRelease
 	var refusal *protocol.Error
 	var title [protocol.MaxTitleLength]byte
 	switch announce := &v.membership.Announce; {
@@ -73,13 +73,28 @@ func findReleasePayee(signal *protocol.Signal) (payee payword.AccountID, valid b
 
 // deliverSignal handles a signal that tracker has passed on.
 func (r *signalRelay) deliverSignal(tracker *trackerclient.Link, receiver protocol.PeerID, relay *wire.Relay) {
-	if v := r.hub.viewers.findViewer(receiver); v != nil && r.admitSignal(v, relay) {
+	if receiver == wire.PayeeOfRelease {
+		r.deliverToPayee(relay)
+	} else if v := r.hub.viewers.findViewer(receiver); v != nil && r.admitSignal(v, relay) {
 		if relay.Signal.Kind != protocol.SignalOffer && relay.Signal.Kind != protocol.SignalRelease {
 			r.holdForOtherAnswers(v)
 		}
 		r.sendSignal(v, &relay.Signal)
 	} else if relay.Signal.Kind != protocol.SignalGone {
 		r.hub.trackers.SendRelay(tracker, relay.Signal.Peer, wire.BuildGone(receiver))
+	}
+}
+
+// deliverToPayee passes a release to each connection of its payee. Only the gateways of that account scan their viewers.
+func (r *signalRelay) deliverToPayee(relay *wire.Relay) {
+	payee, _ := findReleasePayee(&relay.Signal)
+	if relay.Signal.Kind != protocol.SignalRelease || !r.hub.Accounts.HasAccount(payee) {
+		return
+	}
+	for _, v := range r.hub.viewers.slots {
+		if v != nil && v.account != nil && v.account.ID == payee && r.admitSignal(v, relay) {
+			r.sendSignal(v, &relay.Signal)
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/payword"
@@ -40,6 +41,10 @@ type Route uint32
 
 // MaxRoute is the highest Route.
 const MaxRoute Route = 1<<routeBits - 1
+
+// PayeeOfRelease is the receiver of a Relay that goes to every connection of the payee of its
+// protocol.SignalRelease, on any gateway. No connection has this ID.
+const PayeeOfRelease protocol.PeerID = math.MaxUint64
 
 // BuildPeerID returns the ID of a connection. It uses the low SerialBits of serial.
 func BuildPeerID(route Route, slot uint32, serial uint64) protocol.PeerID {
