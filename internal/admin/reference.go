@@ -71,3 +71,18 @@ func ListRoundedForms(form string) []string {
 	rounded, _ := new(big.Rat).SetString(kept + "." + form[len(kept):])
 	return slices.Compact([]string{kept + zeros, rounded.FloatString(0) + zeros})
 }
+
+// maxPaddedLength is the length of the longest 64-bit number.
+const maxPaddedLength = 20
+
+// ListPaddedForms returns the other spellings with leading zeros of reference, if it is an integer.
+func ListPaddedForms(reference string) (padded []string) {
+	for _, form := range ListCanonicalForms(reference) {
+		for form != "" && isDigits(form) && len(form) < maxPaddedLength {
+			if form = "0" + form; form != reference {
+				padded = append(padded, form)
+			}
+		}
+	}
+	return padded
+}

@@ -36,6 +36,7 @@ type referenceClaim uint32
 
 func init() {
 	registerHandler((*Shard).claimReference)
+	registerHandler((*Shard).checkUnusedReference)
 	registerHandler((*Shard).depositCredit)
 }
 
@@ -56,6 +57,14 @@ func (s *Shard) claimReference(request *op.ClaimReference, result *Result) proto
 	}
 	result.Duplicate = found
 	return protocol.CodeOK
+}
+
+func (s *Shard) checkUnusedReference(check *op.CheckUnusedReference, _ *Result) protocol.Code {
+	record, found, code := s.deposits.findRow(s, op.ReferenceKey{Table: op.TableDeposits, Reference: check.Reference})
+	if found && s.accounts.readRow(record.accountIndex).key == check.Account {
+		return protocol.CodeConflict
+	}
+	return code
 }
 
 // checkRepeat reports whether the reference of operation has been used. If so, it

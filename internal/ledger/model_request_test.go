@@ -98,6 +98,19 @@ func (s *simulation) stepDecideWrite() {
 	expectEqual(s.t, "decided code", s.applyBatch(0, func(b *Batch) { b.AppendRequest(&request) }).Code, expected)
 }
 
+func (s *simulation) stepCheckUnusedReference() {
+	if len(s.writes) == 0 {
+		return
+	}
+	used, isReferenced := drawElement(s.random, s.writes).Operation.(op.Referenced)
+	if isReferenced && s.isSupported(*used.RoutingKey(), &op.CheckUnusedReference{}) {
+		for index, reference := range []Reference{used.GetReference(), s.makeReference()} {
+			check := &op.CheckUnusedReference{Account: *used.RoutingKey(), Reference: reference}
+			expectEqual(s.t, "code of a check", s.applyRequest(op.Request{Operation: check}).Code, []protocol.Code{protocol.CodeConflict, protocol.CodeOK}[index])
+		}
+	}
+}
+
 func (s *simulation) stepClaimReference() {
 	claim := &op.ClaimReference{Account: makeAccountID(s.random.IntN(2)), Reference: op.HashReference(fmt.Sprint("claim ", s.random.IntN(20)))}
 	s.claims[claim.Reference] = cmp.Or(s.claims[claim.Reference], claim.Account)

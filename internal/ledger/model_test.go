@@ -161,7 +161,7 @@ func (s *simulation) listSteps() (steps []func()) {
 		"get_account": {2, func() { s.readAccount(s.drawDevice().account) }}, "set_bill_amount": {6, s.stepSetBillAmount},
 		"close_period": {1, s.stepClosePeriod}, "set_frozen": {2, s.stepSetFrozen}, "grant_quality": {1, s.stepGrantQuality}, "erase": {1, s.stepErase},
 
-		"set_operator": {2, s.stepRepeatWrite}, "set_write_id": {2, s.stepRetryWrite}, "claim_reference": {2, s.stepClaimReference}, "recall": {1, s.stepSpill},
+		"set_operator": {2, s.stepRepeatWrite}, "set_write_id": {2, s.stepRetryWrite}, "check_unused_reference": {1, s.stepCheckUnusedReference}, "claim_reference": {2, s.stepClaimReference}, "recall": {1, s.stepSpill},
 		"set_write_scope": {2, s.stepDecideWrite}, "get_entry_count": {0, nil}, "decide_write": {0, nil}, "get_write_outcome": {0, nil},
 		"set_metadata": {1, s.stepSetMetadata}, "get_metadata": {1, s.stepGetMetadata}, "report_deliveries": {1, s.stepReportDeliveries},
 	}

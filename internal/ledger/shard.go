@@ -133,6 +133,8 @@ type state struct {
 	billingRecords          table[billingRecord]
 	freeBillingRecordNumber uint32
 	laterEscrows            keyedTable[laterEscrow]
+	// earlierAccountCount is the number of accounts at the upgrade to op.Version4.
+	earlierAccountCount uint32
 	// operators holds the operators that lots refer to. It is append-only.
 	operators []string
 	sessions  table[session]

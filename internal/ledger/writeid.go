@@ -86,7 +86,7 @@ func (s *Shard) setWriteScope(change *op.SetWriteScope, _ *Result) protocol.Code
 }
 
 func (s *Shard) getEntryCount(_ *op.GetEntryCount, result *Result) protocol.Code {
-	result.Number = s.entryCount
+	result.Number, result.Amount = s.entryCount, int64(s.earlierAccountCount)
 	return protocol.CodeOK
 }
 

@@ -64,3 +64,17 @@ func TestReferencesOfTheReleaseDeduplicateFromDisk(t *testing.T) {
 	requireNoSecondCredit()
 	h.requireBalancedAudit()
 }
+
+func TestPaddedReferenceOfTheOldestReleaseConflictsWithItsNumber(t *testing.T) {
+	t.Parallel()
+	release := clustertest.BuildCommit(t, clustertest.OldestRelease)
+	h := startReleasedCluster(t, release)
+	testutil.RequireNoError(t, runExecutable(release, h.Config.Directory, "deposit alice 500 --reference 000123"))
+	h.restartAfterFullStop(clustertest.BuildExecutable(t))
+	h.waitForLatestVersion()
+	h.requireOutput("deposit alice 500 --reference 123", false, "conflict")
+	h.requireOutput("deposit alice 500 --reference 0123", false, "conflict")
+	h.requireOutput("deposit alice 500 --reference 000123", true, "nothing changed")
+	h.requireOutput("deposit alice 7 --reference 124", true, "")
+	testutil.RequireEqual(t, "cash", testutil.Must(h.admin.GetAccount(h.ctx, "alice")).Cash, 507)
+}

@@ -188,6 +188,11 @@ func (h *harness) requireReleasedData() {
 	h.requireOutput("settings", true, "400000")
 	h.requireOutput("backup", true, "")
 	h.requireOutput("audit --offline", true, "")
+	h.waitForLatestVersion()
+}
+
+func (h *harness) waitForLatestVersion() {
+	h.t.Helper()
 	h.waitUntil("every shard is at the latest ledger version", func() bool {
 		status, err := h.admin.GetStatus(h.ctx)
 		return err == nil && !slices.ContainsFunc(status.Shards, func(shard admin.ShardStatus) bool { return shard.LedgerVersion != op.LatestVersion })

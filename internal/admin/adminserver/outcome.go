@@ -54,23 +54,32 @@ func (s *Server) identifyWrites(request *http.Request, writes []pendingWrite) *p
 		return failure
 	}
 	for index, id := range deriveWriteIDs(writes, "") {
-		if entryCount, found := entryCounts[writes[index].shard]; found {
-			writes[index].WriteScope = op.WriteScope{Group: id.Group, EntryCount: entryCount}
+		if outcome, found := entryCounts[writes[index].shard]; found {
+			writes[index].WriteScope = op.WriteScope{Group: id.Group, EntryCount: outcome.Number}
 		}
 	}
 	return nil
 }
 
-// readEntryCounts returns the current entry count of each shard of writes that supports scopes. It
-// fails if the caller has closed its connection by then, as it has for a request that waited in a paused
-// broker. A caller that is still connected has not repeated the call, so every repeat has a higher count.
-func (s *Server) readEntryCounts(ctx context.Context, writes []pendingWrite) (map[uint16]uint64, *protocol.Error) {
+// readEntryCounts is readShards for a request without a call ID. It fails if the caller has closed its
+// connection by then, as it has for a request that waited in a paused broker. A caller that is still
+// connected has not repeated the call, so every repeat has a higher entry count.
+func (s *Server) readEntryCounts(ctx context.Context, writes []pendingWrite) (map[uint16]op.Outcome, *protocol.Error) {
+	outcomes, failure := s.readShards(ctx, writes)
+	if failure == nil && ctx.Err() != nil {
+		failure = protocol.Errorf(protocol.CodeUnavailable, "the caller of a request without the header %s has closed its connection", admin.HeaderCallID)
+	}
+	return outcomes, failure
+}
+
+// readShards returns the outcome of an op.GetEntryCount for each shard of writes that supports it.
+func (s *Server) readShards(ctx context.Context, writes []pendingWrite) (map[uint16]op.Outcome, *protocol.Error) {
 	var reads []shardRequest
-	entryCounts := map[uint16]uint64{}
+	outcomes := map[uint16]op.Outcome{}
 	for index := range writes {
 		shard := writes[index].shard
-		if _, found := entryCounts[shard]; !found {
-			entryCounts[shard], reads = 0, append(reads, shardRequest{shard, &op.Request{Operation: &op.GetEntryCount{}}})
+		if _, found := outcomes[shard]; !found {
+			outcomes[shard], reads = op.Outcome{}, append(reads, shardRequest{shard, &op.Request{Operation: &op.GetEntryCount{}}})
 		}
 	}
 	replies, failure := s.executeRequests(ctx, reads)
@@ -78,17 +87,14 @@ func (s *Server) readEntryCounts(ctx context.Context, writes []pendingWrite) (ma
 		var outcome op.Outcome
 		switch refusal := reply.Decode(&outcome); {
 		case refusal == nil:
-			entryCounts[reads[index].shard] = outcome.Number
+			outcomes[reads[index].shard] = outcome
 		case refusal.Reason == protocol.CodeUnsupportedVersion:
-			delete(entryCounts, reads[index].shard)
+			delete(outcomes, reads[index].shard)
 		default:
 			return nil, refusal
 		}
 	}
-	if failure == nil && ctx.Err() != nil {
-		failure = protocol.Errorf(protocol.CodeUnavailable, "the caller of a request without the header %s has closed its connection", admin.HeaderCallID)
-	}
-	return entryCounts, failure
+	return outcomes, failure
 }
 
 // decision is the result of a check of write outside the ledger.

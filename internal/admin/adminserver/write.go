@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"net/http"
+	"slices"
 	"strconv"
 
 	"github.com/novellastream/chunkpay/internal/admin"
@@ -84,6 +85,9 @@ func (s *Server) executeWrites(ctx context.Context, writes []pendingWrite) ([]ad
 	if failure := s.checkAccountsExist(ctx, writes, results); failure != nil {
 		return nil, failure
 	}
+	if failure := s.checkPaddedReferences(ctx, writes, results); failure != nil {
+		return nil, failure
+	}
 	if failure := s.claimReferences(ctx, writes, results); failure != nil {
 		return nil, failure
 	}
@@ -134,6 +138,41 @@ func (s *Server) checkAccountsExist(ctx context.Context, writes []pendingWrite, 
 	return s.storeDecisions(ctx, decisions...)
 }
 
+// checkPaddedReferences sets the code of the writes whose account has used their number with leading zeros.
+// Release 0.2.0 claimed no canonical form for it, so this concerns only shards that have been upgraded.
+func (s *Server) checkPaddedReferences(ctx context.Context, writes []pendingWrite, results []admin.Result) *protocol.Error {
+	if !slices.ContainsFunc(writes, func(write pendingWrite) bool { return len(admin.ListPaddedForms(write.note.Reference)) > 0 }) {
+		return nil
+	}
+	shards, failure := s.readShards(ctx, writes)
+	if failure != nil {
+		return failure
+	}
+	var checks []shardRequest
+	var indexes []int
+	for index := range writes {
+		write := &writes[index]
+		if _, isReferenced := write.Operation.(op.Referenced); isReferenced && results[index].Code == protocol.CodeOK && shards[write.shard].Amount > 0 {
+			for _, form := range admin.ListPaddedForms(write.note.Reference) {
+				check := &op.CheckUnusedReference{Account: *write.Operation.RoutingKey(), Reference: op.HashReference(form)}
+				checks, indexes = append(checks, shardRequest{write.shard, &op.Request{Operation: check}}), append(indexes, index)
+			}
+		}
+	}
+	return s.executeChecks(ctx, checks, indexes, results)
+}
+
+// executeChecks sets the code of results[indexes[i]] if checks[i] is refused.
+func (s *Server) executeChecks(ctx context.Context, checks []shardRequest, indexes []int, results []admin.Result) *protocol.Error {
+	replies, failure := s.executeRequests(ctx, checks)
+	for index, reply := range replies {
+		if refusal := reply.Decode(new(op.Outcome)); refusal != nil {
+			results[indexes[index]].Code = refusal.Reason
+		}
+	}
+	return failure
+}
+
 // claimReferences binds each reference to its account, on the reference's own
 // shard, so that no reference serves two accounts. It sets the code of the writes
 // whose claim is refused.
@@ -165,11 +204,5 @@ func (s *Server) claimReferences(ctx context.Context, writes []pendingWrite, res
 			}
 		}
 	}
-	replies, failure := s.executeRequests(ctx, claims)
-	for index, reply := range replies {
-		if refusal := reply.Decode(new(op.Outcome)); refusal != nil {
-			results[indexes[index]].Code = refusal.Reason
-		}
-	}
-	return failure
+	return s.executeChecks(ctx, claims, indexes, results)
 }

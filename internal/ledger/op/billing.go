@@ -28,6 +28,25 @@ func (o *ClaimReference) Transcode(c *codec.Codec) {
 	c.Array(o.Reference[:])
 }
 
+// CheckUnusedReference yields protocol.CodeConflict if an operation of Account has used Reference. It changes nothing.
+type CheckUnusedReference struct {
+	Account   payword.AccountID
+	Reference Reference
+}
+
+var checkUnusedReferenceDefinition = define[CheckUnusedReference](Definition{
+	Kind: 47, Name: "check_unused_reference", Sender: SenderBroker, MinVersion: Version4, IsBulk: true,
+})
+
+// Definition implements Operation.
+func (*CheckUnusedReference) Definition() *Definition { return checkUnusedReferenceDefinition }
+
+// RoutingKey implements Operation.
+func (o *CheckUnusedReference) RoutingKey() *payword.AccountID { return &o.Account }
+
+// Transcode implements Operation.
+func (o *CheckUnusedReference) Transcode(c *codec.Codec) { (*ClaimReference)(o).Transcode(c) }
+
 // Deposit credits Account once for each Reference. Its result has the credited
 // Amount and Duplicate. A reference that was used with other values yields protocol.CodeConflict.
 type Deposit struct {

@@ -56,7 +56,8 @@ var setWriteScopeDefinition = define[SetWriteScope](Definition{Kind: 43, Name: "
 // Definition implements Operation.
 func (*SetWriteScope) Definition() *Definition { return setWriteScopeDefinition }
 
-// GetEntryCount reads the number of entries that the shard has applied. Its outcome has it as Number.
+// GetEntryCount reads the number of entries that the shard has applied. Its outcome has it as Number,
+// and the number of accounts that the shard had before Version4 as Amount.
 type GetEntryCount struct {
 	unrouted
 }
