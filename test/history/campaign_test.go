@@ -83,6 +83,13 @@ func TestPromisesHoldInARestoredCluster(t *testing.T) {
 	requireValidRun(t, running, Options{Seed: 1, Faults: []string{"kill", "wipe"}, DeviceCount: 1, IsRestored: true})
 }
 
+func TestPromisesHoldDuringAnUpgrade(t *testing.T) {
+	t.Parallel()
+	options, upgrade := NewClusterOptions(3, 3), &Upgrade{Released: clustertest.BuildRelease(t), Current: clustertest.BuildExecutable(t)}
+	options.Executable = upgrade.Released
+	requireValidRun(t, clustertest.Start(t, options), Options{Seed: 1, Faults: []string{"kill", "isolate"}, DeviceCount: 1, Upgrade: upgrade})
+}
+
 func requireValidRun(t *testing.T, running *cluster.Cluster, options Options) {
 	t.Logf("seed %d", options.Seed)
 	options.Logf = t.Logf

@@ -139,7 +139,7 @@ func (c *checker) checkDuplicates(o *Operation) {
 	var hadEffect, mayHaveHadEffect bool
 	for _, attempt := range o.Attempts {
 		isAcknowledged := attempt.Code == protocol.CodeOK
-		// The previous release counts a broker's own retry as a duplicate.
+		// A broker of the previous release that has lost its disk may omit the write ID.
 		isFalseDuplicate := attempt.IsDuplicate && !mayHaveHadEffect && attempt.Call >= c.UpgradeEnd
 		if isAcknowledged && (isFalseDuplicate || hadEffect && !attempt.IsDuplicate) {
 			c.report(RuleDuplicate, "%v returned duplicate = %t at %.3f s", o, attempt.IsDuplicate, attempt.Return.Seconds())

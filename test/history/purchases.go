@@ -11,9 +11,6 @@ import (
 
 // purchaseQuality buys from a quote, and at times again from the same one, as a double click does.
 func (d *device) purchaseQuality(ctx context.Context) {
-	if d.isMixed.Load() {
-		return
-	}
 	read := d.sendUntilDefinite(ctx, d.random, d.addOwnOperation(Operation{Kind: KindQuote}), abandonPercent)
 	for again := read != nil && read.Quote != nil; again; again = drawPercent(d.random, 40) {
 		d.sequence++

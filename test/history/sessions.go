@@ -24,9 +24,9 @@ func (d *device) drawSequence() (payword.SessionID, uint32) {
 
 // sendOpen sends open to payee as an Open, a ReleaseOpen or a Join.
 func (d *device) sendOpen(ctx context.Context, open *protocol.Open, payee int) *Operation {
-	isMixed, isNamed := d.isMixed.Load(), open.Session.IsClientSession()
+	isNamed := open.Session.IsClientSession()
 	o := d.addOwnOperation(Operation{Kind: KindOpen, Open: open, IsReleased: drawPercent(d.random, 15)})
-	if o.startsNamedSession() && !isMixed && len(open.Chains) == 1 {
+	if o.startsNamedSession() && len(open.Chains) == 1 {
 		// A gateway releases the chain of a join whose connection ends before the reply.
 		o.JoinPayee, o.IsReleased = &payee, true
 	}

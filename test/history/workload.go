@@ -255,7 +255,7 @@ func (d *device) redeemOldChain(ctx context.Context) {
 
 func (d *device) addRedemption(payee, sender int, invalid string, redemptions ...payword.Redemption) *Operation {
 	redeem := &protocol.Redeem{Shard: redemptions[0].Terms.Chain.PayeeShard, Redemptions: redemptions}
-	isPacked := drawPercent(d.random, 70) && !d.isMixed.Load()
+	isPacked := drawPercent(d.random, 70)
 	return d.addOperation(&Operation{Kind: KindRedeem, Account: payee, Sender: sender, Invalid: invalid, Redeem: redeem, IsPacked: isPacked})
 }
 
