@@ -44,7 +44,8 @@ func (c adminConnection) sendRequest(method, path, callID, body string) {
 func (c adminConnection) callUntilFinal(method, path, callID, body string) int {
 	for {
 		c.sendRequest(method, path, callID, body)
-		response := testutil.Must(http.ReadResponse(bufio.NewReader(c), nil))
+		response, err := http.ReadResponse(bufio.NewReader(c), nil)
+		testutil.RequireNoError(c.t, err)
 		if response.Body.Close(); response.StatusCode < http.StatusInternalServerError {
 			return response.StatusCode
 		}

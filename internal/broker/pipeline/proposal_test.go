@@ -52,7 +52,7 @@ func TestNotFoundForAPayeeComesFromConfirmedState(t *testing.T) {
 	testutil.RequireEqual(t, "need of a read index", p.needsReadIndex(), true)
 
 	applyOperations(t, owner, &op.StartSession{Account: payee})
-	encodeRedeemed(newWorker(owner), p, &p.requests[0], nil, new(codec.NewEncoder(nil)))
+	testutil.RequireEqual(t, "failure", encodeRedeemed(newWorker(owner), p, &p.requests[0], nil, new(codec.NewEncoder(nil))), nil)
 	testutil.RequireEqual(t, "code once the payee turns out to exist", p.redeemResults[0].Code, protocol.CodeUnavailable)
 }
 
