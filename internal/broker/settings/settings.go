@@ -222,6 +222,9 @@ func (s *Store) loadMissingKeys(publicKeys []protocol.PublicKey) {
 func (s *Store) Refresh(ctx context.Context) bool {
 	_, failure := s.Read(ctx)
 	if failure == nil {
+		// A paused broker must not delay the next read until the settings no longer count as current.
+		ctx, cancel := context.WithTimeout(ctx, maxCheckAge/3)
+		defer cancel()
 		s.maintainRecord(ctx)
 	} else if !failure.Reason.Retryable() {
 		s.Logger.Error("settings cannot be read", "error", failure)
