@@ -121,8 +121,26 @@ func (t *table) readRow() (row Row, err error) {
 	if fields, row.Line, err = t.readFields(); err != nil {
 		return row, err
 	}
+	if t.joinsRows(fields) {
+		return row, fmt.Errorf("line %d: a quoted cell continues over the next row; remove the stray quote, or that row from the cell", row.Line)
+	}
 	if row.Deposit, err = t.parseRow(fields); err != nil {
 		return row, fmt.Errorf("line %d: %w", row.Line, err)
 	}
 	return row, nil
+}
+
+// joinsRows reports whether fields come from several lines that would each be a deposit without their
+// quotes. Two ditto marks in a column of notes are valid CSV, and make one cell of all that is between them.
+func (t *table) joinsRows(fields []string) bool {
+	if !slices.ContainsFunc(fields, func(field string) bool { return strings.Contains(field, "\n") }) {
+		return false
+	}
+	depositCount := 0
+	for line := range strings.Lines(strings.Join(fields, string(t.delimiter))) {
+		if _, err := t.parseDeposit(strings.Split(line, string(t.delimiter))); err == nil {
+			depositCount++
+		}
+	}
+	return depositCount > 1
 }

@@ -1,0 +1,9 @@
+# K112: two stray quotes drop rows of a CSV file
+
+**Found by** a tester (a model). With ditto marks in a column of notes, 3 of 5 deposits were applied, and the import exited with 0. With that column in the middle, a deposit even got the next row's reference.
+
+**Cause.** The file is valid CSV: all between two quotes is one cell.
+
+**Fix.** A row that spans several lines is refused, with its line number, if two of those lines are deposits by themselves. A note that merely has a line break is still accepted.
+
+**Test.** `TestStrayQuotesHideNoRow`, with the column first, in the middle and last. The tester's `csv-stray-quotes-drop-rows.sh` exits with 0.
