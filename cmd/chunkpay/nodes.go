@@ -160,7 +160,7 @@ func newGatewayPoolCommand() *cobra.Command {
 		Short: "Create the gateway pool of a running cluster, or change its address",
 		Long: "Set the host:port at which viewers reach the pool, in chunkpay.toml and in the viewers' directory.\n" +
 			"Any number of hosts can then join with `chunkpay bundle gateway`. keys/public.crt must cover the host.",
-		Example: "  chunkpay gateway pool peers.example.com:443 && chunkpay renew-certificate public",
+		Example: "  chunkpay gateway pool peers.example.com:443",
 		Args:    cobra.ExactArgs(1),
 	}
 	return configureAdminCommand(command, func(client *adminclient.Client, arguments []string) error {

@@ -5,11 +5,13 @@ package authority
 
 import (
 	"crypto/rand"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/keystore"
@@ -75,6 +77,9 @@ func RenewCertificate(cluster *config.Cluster, name string) error {
 	var issue func() error
 	switch name {
 	case keystore.PublicName:
+		if err := checkPublicIssuer(cluster); err != nil {
+			return err
+		}
 		issue = func() error { return issuePublicCertificate(cluster) }
 	case keystore.TicketName:
 		issue = cluster.CreateTicketKey
@@ -96,6 +101,19 @@ func RenewCertificate(cluster *config.Cluster, name string) error {
 		return err
 	}
 	return issue()
+}
+
+// checkPublicIssuer fails if the public certificate is from an authority other than the cluster's, which no browser trusts.
+func checkPublicIssuer(cluster *config.Cluster) error {
+	authorities, err := cluster.KeyFiles().ReadCertificates(keystore.AuthorityName)
+	if err != nil {
+		return err
+	}
+	chain, _ := cluster.KeyFiles().ReadCertificates(keystore.PublicName) // A missing or damaged one may be replaced.
+	if len(chain) > 0 && !slices.ContainsFunc(authorities, func(authority *x509.Certificate) bool { return chain[0].CheckSignatureFrom(authority) == nil }) {
+		return fmt.Errorf("keys/public.crt was issued by %q, so get its replacement there; to use the cluster's own authority, which browsers do not trust, delete that file first", chain[0].Issuer)
+	}
+	return nil
 }
 
 // renameKeyPair gives the key and the certificate with name, if they exist, the suffix ".old".

@@ -1,6 +1,8 @@
 package authority_test
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
@@ -21,4 +23,15 @@ func TestNodeThatReusesAnIDGetsItsOwnKeyAndCertificate(t *testing.T) {
 	testutil.RequireEqual(t, "a repeat keeps the key", addNode("db1") == firstKey, true)
 	testutil.RequireNoError(t, cluster.RemoveNode(identity))
 	testutil.RequireEqual(t, "the new host has the old key", addNode("db2") == firstKey, false)
+}
+
+func TestRenewalKeepsTheCertificateOfAPublicAuthority(t *testing.T) {
+	cluster, path := authoritytest.CreateCluster(t), filepath.Join("keys", "public.crt")
+	testutil.RequireNoError(t, authority.RenewCertificate(cluster, "public"))
+	foreign := testutil.Must(os.ReadFile(authoritytest.CreateCluster(t).ResolvePath(path)))
+	testutil.RequireNoError(t, os.WriteFile(cluster.ResolvePath(path), foreign, 0o600))
+	if err := authority.RenewCertificate(cluster, "public"); err == nil {
+		t.Error("the renewal succeeded, expected a refusal")
+	}
+	testutil.RequireEqual(t, "certificate", string(testutil.Must(os.ReadFile(cluster.ResolvePath(path)))), string(foreign))
 }
