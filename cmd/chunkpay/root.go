@@ -2,9 +2,12 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"math/big"
 	"os"
+	"regexp"
 	"runtime/debug"
 	"strings"
 
@@ -52,7 +55,33 @@ func newRootCommand() *cobra.Command {
 	for _, constructor := range commandConstructors {
 		root.AddCommand(constructor())
 	}
+	requireDecimalIntegers(root)
 	return root
+}
+
+// decimalValue is the value of an integer flag, which by itself would read 050 as octal.
+type decimalValue struct{ pflag.Value }
+
+func (v decimalValue) Set(text string) error {
+	number, isDecimal := new(big.Int).SetString(text, 10)
+	if !isDecimal {
+		return errors.New("expected a whole number, written without separators")
+	}
+	return v.Value.Set(number.String())
+}
+
+var integerTypePattern = regexp.MustCompile(`^u?int\d*$`)
+
+// requireDecimalIntegers changes the integer flags of command and of its subcommands.
+func requireDecimalIntegers(command *cobra.Command) {
+	command.Flags().VisitAll(func(flag *pflag.Flag) {
+		if integerTypePattern.MatchString(flag.Value.Type()) {
+			flag.Value = decimalValue{flag.Value}
+		}
+	})
+	for _, subcommand := range command.Commands() {
+		requireDecimalIntegers(subcommand)
+	}
 }
 
 // releaseVersion is also that of the npm package and of the Helm chart.

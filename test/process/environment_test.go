@@ -30,3 +30,13 @@ func TestBenchmarksLeaveTheClusterOfTheEnvironmentAlone(t *testing.T) {
 		testutil.RequireEqual(t, "account count", shard.AccountCount, 0)
 	}
 }
+
+func TestIntegerFlagsAreDecimal(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t)
+	h.requireOutput("settings --price 0120 --rollout 050", true, "")
+	settings := testutil.Must(h.admin.GetSettings(h.ctx))
+	testutil.RequireEqual(t, "price", settings.Price, 120)
+	testutil.RequireEqual(t, "rollout", settings.RolloutPercent, 50)
+	h.requireOutput("settings --price 0x10", false, "expected a whole number")
+}
