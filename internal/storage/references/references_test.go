@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -241,4 +242,25 @@ func TestDamagedFilterHidesNoReference(t *testing.T) {
 		testutil.RequireNoError(t, r.LookUp(lookups))
 	}
 	verifyLookups()
+}
+
+func TestFileThatCannotBeReadIsFetchedAgain(t *testing.T) {
+	t.Parallel()
+	r, _ := newSpilledReplica(t)
+	testutil.RequireNoError(t, r.Flush())
+	spills := r.state.ListSpills()
+	path, file := r.Store.getPath(spills, 0), testutil.Must(r.Store.Read(spills, 0))
+	// A link to a directory exists, and fails each read.
+	testutil.RequireNoError(t, errors.Join(os.Remove(path), os.Symlink(t.TempDir(), path)))
+	for range spills {
+		r.VerifyNextFile()
+	}
+	_, missing, err := r.ListMissing()
+	if err != nil || len(missing) != 1 {
+		t.Fatalf("ListMissing = (%v, %v), expected one spill", missing, err)
+	}
+	testutil.RequireNoError(t, r.Repair(t.Context(), func(context.Context, int, uint64) ([]byte, error) { return file, nil }))
+	testutil.Must(r.Store.Read(spills, 0))
+	_, missing, _ = r.ListMissing()
+	testutil.RequireEqual(t, "count of missing spills", len(missing), 0)
 }

@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/novellastream/chunkpay/internal/base/durable"
+	"github.com/novellastream/chunkpay/internal/base/sys/filelimit"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 )
@@ -28,11 +29,13 @@ type SpillSet struct {
 	ledger *ledger.Shard
 	// indexMutex orders the additions to Index, and is taken before storeMutex.
 	indexMutex sync.Mutex
-	// storeMutex orders the writes to Store, and guards the next two fields.
+	// storeMutex orders the writes to Store, and guards the next three fields.
 	storeMutex sync.Mutex
 	// stored is the last spill up to which all files are known to exist.
 	stored      progress
 	verifyCount int
+	// unreadable has the checksum of each spill whose last read has failed in the system.
+	unreadable map[uint64]bool
 
 	queueMutex sync.Mutex
 	// queue holds, by index, the files that are not written yet.
@@ -44,7 +47,7 @@ type FetchFile func(ctx context.Context, index int, checksum uint64) ([]byte, er
 
 // NewSpillSet returns the spills of state, which is shard. The caller sets Store and Index.
 func NewSpillSet(shard uint16, state *ledger.Shard) *SpillSet {
-	return &SpillSet{shard: shard, ledger: state, queue: map[int][]byte{}}
+	return &SpillSet{shard: shard, ledger: state, queue: map[int][]byte{}, unreadable: map[uint64]bool{}}
 }
 
 // AddFile queues the file of a ledger.EventSpilled.
@@ -81,7 +84,7 @@ func (p progress) isPrefixOf(spills []ledger.Spill) bool {
 	return p.spillCount == 0 || int(p.spillCount) <= len(spills) && spills[p.spillCount-1].Checksum == p.checksum
 }
 
-// ListMissing returns the indexes of the spills that have no file.
+// ListMissing returns the indexes of the spills that have no readable file.
 func (s *SpillSet) ListMissing() (spills []ledger.Spill, missing []int, err error) {
 	spills = s.ledger.ListSpills()
 	err = s.Flush()
@@ -91,7 +94,7 @@ func (s *SpillSet) ListMissing() (spills []ledger.Spill, missing []int, err erro
 		s.stored = progress{}
 	}
 	for index := int(s.stored.spillCount); index < len(spills); index++ {
-		if s.Store.IsMissing(spills, index) {
+		if s.unreadable[spills[index].Checksum] || s.Store.IsMissing(spills, index) {
 			missing = append(missing, index)
 		} else if len(missing) == 0 {
 			s.stored = progress{uint32(index + 1), spills[index].Checksum}
@@ -107,11 +110,12 @@ func (s *SpillSet) Repair(ctx context.Context, fetch FetchFile) error {
 		return firstErr // the files that wait for the disk are not lost, even if no other broker has them
 	}
 	for _, index := range missing {
+		if _, err := s.readFile(spills, index); err == nil {
+			continue // The failure has passed.
+		}
 		file, err := fetch(ctx, index, spills[index].Checksum)
 		if err == nil {
-			s.storeMutex.Lock()
-			err = s.Store.Write(spills, index, file)
-			s.storeMutex.Unlock()
+			err = s.replaceFile(spills, index, file)
 		}
 		if err != nil && firstErr == nil {
 			firstErr = fmt.Errorf("fetch %s: %w", s.Store.getPath(spills, index), err)
@@ -120,13 +124,27 @@ func (s *SpillSet) Repair(ctx context.Context, fetch FetchFile) error {
 	return firstErr
 }
 
+func (s *SpillSet) replaceFile(spills []ledger.Spill, index int, file []byte) error {
+	s.storeMutex.Lock()
+	defer s.storeMutex.Unlock()
+	if checksum := spills[index].Checksum; s.unreadable[checksum] && ledger.VerifySpill(spills, index, file) == nil {
+		delete(s.unreadable, checksum)
+		_ = os.Remove(s.Store.getPath(spills, index)) // Write reports a path that cannot be replaced.
+	}
+	return s.Store.Write(spills, index, file)
+}
+
 // readFile sets a damaged file aside, so that Repair replaces it.
 func (s *SpillSet) readFile(spills []ledger.Spill, index int) ([]byte, error) {
 	s.storeMutex.Lock()
 	defer s.storeMutex.Unlock()
 	file, err := s.Store.Read(spills, index)
+	delete(s.unreadable, spills[index].Checksum)
 	if _, isSystemError := errors.AsType[*os.PathError](err); err != nil && !isSystemError {
 		_ = os.Rename(s.Store.getPath(spills, index), s.Store.getPath(spills, index)+".damaged") // the next read tries again
+	} else if err != nil && !errors.Is(err, os.ErrNotExist) && !filelimit.IsExhausted(err) {
+		// The file stays in place, since the error may pass and no other broker may have a copy.
+		s.unreadable[spills[index].Checksum] = true
 	}
 	if err != nil {
 		s.stored = progress{}
