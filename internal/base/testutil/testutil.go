@@ -41,3 +41,13 @@ func WaitUntil(t testing.TB, timeout time.Duration, description string, conditio
 		}
 	}
 }
+
+// ExpectBug marks a test as expected to fail because of the open bug with id, such as "K22". violation
+// describes the broken promise, or is nil if the promise held, which fails the test.
+func ExpectBug(t testing.TB, id string, violation error) {
+	t.Helper()
+	if violation == nil {
+		t.Fatalf("%s no longer shows: assert the correct behaviour here, and remove it from the known issues in README.md", id)
+	}
+	t.Logf("expected failure, %s: %v", id, violation)
+}
