@@ -20,6 +20,10 @@ const (
 	// pairingPauseFactor converts that excess to a pause, of at most maxPairingPause.
 	pairingPauseFactor = 16
 	maxPairingPause    = 30 * time.Second
+	// Behind a long queue, the pause is random, and up to queuedPairingPauseFactor times the reply
+	// time. The queue must drain, and the viewers that have waited must log in, before all pair again.
+	queuedPairingPauseFactor = 32
+	maxQueuedPairingPause    = 4 * time.Minute
 )
 
 // pairingGate pauses new pairs while the service is overloaded.
@@ -32,7 +36,11 @@ type pairingGate struct {
 
 // pause suspends new pairs because overload has delayed a request by delay.
 func (g *pairingGate) pause(delay time.Duration, now time.Time) {
-	if until := now.Add(min(delay*pairingPauseFactor, maxPairingPause)); g.hasCommitment && until.After(g.notBefore) {
+	g.extendPause(min(delay*pairingPauseFactor, maxPairingPause), now)
+}
+
+func (g *pairingGate) extendPause(duration time.Duration, now time.Time) {
+	if until := now.Add(duration); g.hasCommitment && until.After(g.notBefore) {
 		g.notBefore = until
 	}
 }
@@ -68,6 +76,9 @@ func (n *connection) paceBacklog(replyTime time.Duration, now time.Time) {
 	if replyTime < uncongestedReplyTime {
 		n.env.backlogNotBefore = time.Time{}
 	} else if replyTime >= requestFailoverDelay && !n.env.isBacklogPaused(now) && !n.env.closing {
+		if n.link.hasQueueDelay() {
+			n.env.pairing.extendPause(drawJitteredDelay(min(replyTime*queuedPairingPauseFactor, maxQueuedPairingPause), 0), now)
+		}
 		n.env.backlogNotBefore = now.Add(min(2*replyTime, ExchangeInterval))
 		n.link.needsProbe, n.link.probeAt = !n.link.hasQueueDelay(), now.Add(drawJitteredDelay(maxProbeDelay, 0))
 	}

@@ -178,3 +178,27 @@ func TestLongRoundTripOfTCPReplacesTheProbe(t *testing.T) {
 		})
 	}
 }
+
+func TestLongQueuePausesPairingForLonger(t *testing.T) {
+	for queueDelay, isPaused := range map[time.Duration]bool{20 * time.Millisecond: false, 500 * time.Millisecond: true} {
+		runSimulated(t, func(t *testing.T, f *fixture) {
+			client := f.startClient("alice", func(config *Config) { config.Dialer = queuedDialer{config.Dialer, queueDelay} })
+			client.mutex.Lock()
+			client.pairing.hasCommitment = true
+			client.mutex.Unlock()
+			f.setDialDelay(time.Hour)
+			f.setReplyDelay(10 * time.Second)
+			requireBalanceRead(t, client)
+			f.setReplyDelay(0)
+			isOfferRefused := func() bool {
+				client.mutex.Lock()
+				defer client.mutex.Unlock()
+				return client.connection.checkPairing(time.Now()) != nil
+			}
+			advanceTime(maxQueuedPairingPause/4 - time.Second)
+			testutil.RequireEqual(t, "paused after a minute", isOfferRefused(), isPaused)
+			advanceTime(maxQueuedPairingPause)
+			testutil.RequireEqual(t, "paused in the end", isOfferRefused(), false)
+		})
+	}
+}

@@ -16,6 +16,11 @@ const (
 	retryPacketInterval = 8 * time.Second
 	// unacceptedDialPackets is the mean number of SYNs under findTCPTimeout, and an answer to each.
 	unacceptedDialPackets = 3
+	// delayedDialPackets replaces it behind a queue that outlasts the dial, where a host answers
+	// three times, and each answer causes a reset. A host with an audience drops the SYN instead,
+	// so a client assumes this only if it has lost a link, or has failed for delayedDialAge.
+	delayedDialPackets = 8
+	delayedDialAge     = 3 * time.Minute
 	// acceptedDialPackets counts both directions of the handshakes, a login and the close.
 	acceptedDialPackets = 24
 	// slowFailureTime is the duration from which a failed dial indicates overload. The delay
@@ -58,6 +63,8 @@ type dialPacer struct {
 	unacceptedDoublingCount, acceptedDoublingCount int
 	// hasAdmissionTimedOut is set if the last dial has failed after minutes.
 	hasAdmissionTimedOut bool
+	// hasLostLink is set if the failures began with the end of a link.
+	hasLostLink bool
 }
 
 func (p *dialPacer) hasSlowFailure() bool {
@@ -90,11 +97,13 @@ func (p *dialPacer) findDialTimeout(addressCount int) time.Duration {
 // recordFailure returns the delay before the next dial to one of addressCount addresses.
 func (p *dialPacer) recordFailure(failure dialFailure, addressCount int, now time.Time) time.Duration {
 	if p.failureCount++; p.failureCount == 1 {
-		p.failingSince = now
+		p.failingSince, p.hasLostLink = now, failure.wasLoggedIn
 	}
 	packetCount, doublingCount := unacceptedDialPackets, &p.unacceptedDoublingCount
 	if failure.isAccepted {
 		packetCount, doublingCount = acceptedDialPackets, &p.acceptedDoublingCount
+	} else if failure.isTimeout && (p.hasLostLink || now.Sub(p.failingSince) >= delayedDialAge) {
+		packetCount = delayedDialPackets
 	}
 	if failure.hasFetchFailed {
 		packetCount *= 2

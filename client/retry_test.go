@@ -26,6 +26,12 @@ func TestLoadOfFailingDialsIsBounded(t *testing.T) {
 			<-ctx.Done()
 			return nil, 1 + int(time.Since(start)/time.Second)
 		}, 10 * time.Second},
+		"SYN that is answered too late": {func(ctx context.Context) (net.Conn, int) {
+			const synAckCount = 3 // Each causes a reset.
+			start := time.Now()
+			<-ctx.Done()
+			return nil, 1 + int(time.Since(start)/time.Second) + 2*synAckCount
+		}, delayedDialAge + time.Minute},
 		"stalled handshake": {func(context.Context) (net.Conn, int) {
 			socket, _ := net.Pipe()
 			return socket, acceptedDialPackets
@@ -56,10 +62,30 @@ func TestLoadOfFailingDialsIsBounded(t *testing.T) {
 				advanceTime(duration)
 				// The delays are random, so their mean has a tolerance of more than 5 standard deviations.
 				limit := int64(clientCount*duration/retryPacketInterval) * 105 / 100
-				if packetCount := totalPacketCount.Load(); packetCount > limit || packetCount < limit/4 {
-					t.Errorf("packet count is %d, expected %d to %d", packetCount, limit/4, limit)
+				minimum := limit / 4
+				if name == "dropped SYN" {
+					minimum = minimum * unacceptedDialPackets / delayedDialPackets // The client cannot tell it from a late answer.
+				}
+				if packetCount := totalPacketCount.Load(); packetCount > limit || packetCount < minimum {
+					t.Errorf("packet count is %d, expected %d to %d", packetCount, minimum, limit)
 				}
 			})
 		})
+	}
+}
+
+// After a restart of the gateways, the whole audience dials hosts that answer every SYN.
+func TestDialsAfterALostLinkAllowForLateAnswers(t *testing.T) {
+	const clientCount = 1000
+	var delaySum time.Duration
+	for range clientCount {
+		var pacer dialPacer
+		now, timeout := time.Now(), dialFailure{isSlow: true, isTimeout: true}
+		pacer.recordFailure(dialFailure{isAccepted: true, wasLoggedIn: true}, 1, now)
+		pacer.recordFailure(timeout, 1, now)
+		delaySum += pacer.recordFailure(timeout, 1, now)
+	}
+	if mean, expected := delaySum/clientCount, delayedDialPackets*retryPacketInterval; mean < expected*9/10 {
+		t.Errorf("the mean delay after two timeouts is %v, expected %v", mean, expected)
 	}
 }

@@ -11,7 +11,7 @@ import (
 )
 
 func configureSocket(_, _ string, socket syscall.RawConn) error {
-	return socket.Control(func(fd uintptr) { rawsocket.LimitRetransmissionDelay(int(fd), protocol.CongestedIdleTimeout) })
+	return socket.Control(func(fd uintptr) { rawsocket.ConfigureRetransmissions(int(fd), protocol.CongestedIdleTimeout) })
 }
 
 func (w *webSocket) readQueueDelay() (delay time.Duration) {

@@ -17,6 +17,7 @@ import (
 const (
 	// faultStart leaves one period of the viewers' frames for the measurement of the demand.
 	faultStart     = 65
+	restartSeconds = 5
 	shortQueueTime = 100 * time.Millisecond
 )
 
@@ -59,14 +60,41 @@ func TestShortCongestion(t *testing.T) {
 	}
 }
 
+// TestShortCongestionBehindALongQueue ends once the queue must have drained. In a collapse it stays full.
+func TestShortCongestionBehindALongQueue(t *testing.T) {
+	t.Parallel()
+	const startSecond, recoverySeconds, maxQueuedPacketCount = 25, 100, 2000
+	line, faultEnd := startService(t, noProxy).runCongestion(10*time.Second, startSecond, recoverySeconds)
+	lastCounts := line.queueHistory[faultEnd+recoverySeconds:]
+	packetCount := slices.MinFunc(lastCounts, func(a, b queueCounts) int { return a.Qlen - b.Qlen }).Qlen
+	if t.Logf("%d packets are queued %d s after the fault", packetCount, recoverySeconds); packetCount > maxQueuedPacketCount {
+		t.Errorf("expected at most %d, which is less than a second of them", maxQueuedPacketCount)
+	}
+}
+
+// TestShortCongestionAfterARestart ends once logins must have resumed. In a collapse there is none.
+// Most viewers have not returned by then, so only the full scenario checks their redemptions.
+func TestShortCongestionAfterARestart(t *testing.T) {
+	t.Parallel()
+	const startSecond, endSecond = 25, 160
+	f := startService(t, noProxy)
+	f.startBench(buildWorkload(endSecond + windowSeconds))
+	f.restartGateways(2*time.Second, startSecond)
+	f.waitForSecond(endSecond)
+	count := f.sumGatewayMetric("viewers")
+	if t.Logf("%d viewers are connected after %d s", count, endSecond-startSecond); count < viewerCount/10 {
+		t.Errorf("expected at least %d", viewerCount/10)
+	}
+}
+
 func TestCongestionEnds(t *testing.T) {
 	t.Parallel()
-	for _, queueTime := range []time.Duration{shortQueueTime, 2 * time.Second} {
+	for queueTime, maxSeconds := range map[time.Duration]int{shortQueueTime: 120, 2 * time.Second: 120, 10 * time.Second: 150, 20 * time.Second: 150} {
 		t.Run(fmt.Sprint("queue-", queueTime), func(t *testing.T) {
 			t.Parallel()
 			runVariants(t, func(_ *testing.T, f *fixture) {
 				line, faultEnd := f.runCongestion(queueTime, faultStart, 300)
-				line.checkRecovery(faultEnd, 0.95, 120)
+				line.checkRecovery(faultEnd, 0.95, maxSeconds)
 				line.checkRecovery(faultEnd, 0.99, 300)
 			})
 		})
@@ -103,26 +131,39 @@ func TestConnectionsOutlastATotalCut(t *testing.T) {
 		f.waitForSecond(secondCount)
 		handshakeCount := f.countAnsweredSYNs() - initialCount
 		line := f.finishBench()
+		line.checkRecovery(faultEnd, 0.99, 45)
+		line.expectedMissCause = "TCP backs off for as long as the cut has lasted"
 		// The opens include those of joiners, whose connections are new.
 		line.checkP99(measure.RedeemLatency, faultEnd+5, faultEnd+5+windowSeconds)
-		line.checkRecovery(faultEnd, 0.99, 45)
 		if t.Logf("the service has accepted %d connections", handshakeCount); handshakeCount > viewerCount/2 {
 			t.Errorf("the handshake count is %d, expected at most %d", handshakeCount, viewerCount/2)
 		}
 	})
 }
 
+// restartGateways applies the budget, kills every gateway at startSecond, and starts them again.
+func (f *fixture) restartGateways(queueTime time.Duration, startSecond int) {
+	f.applyBudget(queueTime, startSecond)
+	for _, host := range f.gatewayHosts {
+		killGroup(host)
+	}
+	f.waitForSecond(startSecond + restartSeconds)
+	f.startGateways()
+}
+
 func TestAudienceReturnsAfterEveryGatewayIsKilled(t *testing.T) {
 	t.Parallel()
+	for _, queueTime := range []time.Duration{shortQueueTime, 2 * time.Second} {
+		t.Run(fmt.Sprint("queue-", queueTime), func(t *testing.T) { testAudienceReturns(t, queueTime) })
+	}
+}
+
+func testAudienceReturns(t *testing.T, queueTime time.Duration) {
+	t.Parallel()
 	runVariants(t, func(t *testing.T, f *fixture) {
-		const faultEnd, secondCount = faultStart + 5, faultStart + 540
+		const faultEnd, secondCount = faultStart + restartSeconds, faultStart + 540
 		f.startBench(buildWorkload(secondCount))
-		f.applyBudget(shortQueueTime, faultStart)
-		for _, host := range f.gatewayHosts {
-			killGroup(host)
-		}
-		f.waitForSecond(faultEnd)
-		f.startGateways()
+		f.restartGateways(queueTime, faultStart)
 		// A viewer whose reset was lost still believes that it is connected, so the gateways count.
 		var counts []int
 		for second := faultEnd + windowSeconds; second < secondCount; second += windowSeconds {

@@ -176,7 +176,7 @@ func (f *fixture) finishBench() *timeline {
 	if offset := result.Run.StartedAt.Sub(f.startTime); offset.Abs() > time.Second {
 		f.t.Fatalf("second 0 of bench is %v after that of the test, expected at most 1s", offset)
 	}
-	line := &timeline{f.t, result, f.queueHistory}
+	line := &timeline{t: f.t, Report: result, queueHistory: f.queueHistory}
 	line.checkSettlement()
 	f.writeOutput(".csv", line.formatCSV())
 	return line

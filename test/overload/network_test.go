@@ -103,7 +103,8 @@ func (n *network) setPacketBudget(packetRate int, queueTime time.Duration) {
 }
 
 // queueCounts holds the totals of a queue since its creation. Packets and Bytes have passed it.
-type queueCounts struct{ Packets, Bytes, Drops int }
+// Qlen is the number of packets that wait in it.
+type queueCounts struct{ Packets, Bytes, Drops, Qlen int }
 
 func (n *network) readQueueCounts(namespace string) queueCounts {
 	var counts []queueCounts

@@ -5,6 +5,7 @@ package overload
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
@@ -28,7 +29,6 @@ func (f *fixture) startProxy() {
 	if f.proxy == noProxy {
 		return
 	}
-	f.runCommand("ip netns exec %s sysctl --ignore net.ipv4.tcp_rto_max_ms=4000", f.service)
 	if f.proxy == nginx {
 		f.startProcess(f.service, "proxy", "nginx -e stderr -p "+f.directory+" -c "+f.writeProxyFile(nginxDefaults, "nginx.conf", "}"))
 		return
@@ -43,6 +43,10 @@ func (f *fixture) writeProxyFile(prefix, name, suffix string) (path string) {
 	path = filepath.Join(f.directory, name)
 	recipe := strings.NewReplacer("edge1:443", "127.0.0.1:7210", "edge2:443", "127.0.0.1:7220", "/etc/ssl/chunkpay", filepath.Join(f.getClusterDirectory(), "keys")).
 		Replace(string(testutil.Must(os.ReadFile(filepath.Join("../../deploy", name)))))
+	// The comments of a recipe prescribe its sysctls.
+	for _, setting := range regexp.MustCompile(`net\.ipv4\.\w+=\d+`).FindAllString(recipe, -1) {
+		f.runCommand("ip netns exec %s sysctl %s", f.service, setting)
+	}
 	testutil.RequireNoError(f.t, os.WriteFile(path, []byte(prefix+recipe+suffix), 0o600))
 	return path
 }

@@ -22,6 +22,18 @@ type timeline struct {
 	t *testing.T
 	*report.Report
 	queueHistory []queueCounts
+	// expectedMissCause, unless it is empty, marks the latency goals of the run as expected to fail.
+	expectedMissCause string
+}
+
+// reportLatencyMiss fails the test, unless the miss is expected.
+func (l *timeline) reportLatencyMiss(format string, arguments ...any) {
+	l.t.Helper()
+	if text := fmt.Sprintf(format, arguments...); l.expectedMissCause != "" {
+		l.t.Logf("EXPECTED FAILURE, because %s: %s", l.expectedMissCause, text)
+	} else {
+		l.t.Error(text)
+	}
 }
 
 func (l *timeline) checkSettlement() {
@@ -69,7 +81,7 @@ func (l *timeline) checkRecovery(faultEnd int, minShare float64, maxSeconds int)
 	l.t.Helper()
 	seconds := l.findRecoveryTime(faultEnd, minShare)
 	if l.t.Logf("%.0f%% are connected with a p99 of at most %v after %d s", 100*minShare, maxP99, seconds); seconds > maxSeconds {
-		l.t.Errorf("the recovery time is %d s, expected at most %d s", seconds, maxSeconds)
+		l.reportLatencyMiss("the recovery time is %d s, expected at most %d s", seconds, maxSeconds)
 	}
 }
 
@@ -77,7 +89,7 @@ func (l *timeline) checkP99(distribution measure.Distribution, from, to int) {
 	l.t.Helper()
 	p99 := l.findP99(distribution, from, to)
 	if l.t.Logf("the p99 of %s from second %d to %d is %v", distribution, from, to, p99); p99 > maxP99 {
-		l.t.Errorf("the p99 is %v, expected at most %v", p99, maxP99)
+		l.reportLatencyMiss("the p99 is %v, expected at most %v", p99, maxP99)
 	}
 }
 

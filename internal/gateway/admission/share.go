@@ -3,7 +3,10 @@
 // docs/overload.md and journal/overload.md.
 package admission
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 const (
 	minAdmittedShare = 1.0 / 256
@@ -12,6 +15,16 @@ const (
 	// normal rate, so late probes whose cause is elsewhere do not keep viewers out.
 	viewersPerGuaranteedJoin = 500
 	minGuaranteedJoinRate    = 4
+	// From a queue of 200 ms, TCP repeats the segments of every quiet connection, and no admission
+	// control can then keep the queue from filling. So a surge of joiners is throttled from
+	// maxQueueDelay, and the share grows again below half of it.
+	maxQueueDelay = 50 * time.Millisecond
+	// Twice that delay suspends the guaranteed rate, but only for maxUrgentPeriodCount periods,
+	// after which the joiners cannot be its cause.
+	maxUrgentPeriodCount = 10
+	// A surge lasts for surgePeriodCount periods after a queue has last throttled it, since the
+	// network stays nearly full while the joiners that have waited return.
+	surgePeriodCount = 120
 )
 
 // PathState is the verdict on a sample of probes.
@@ -33,6 +46,8 @@ const (
 type Sample struct {
 	Path        PathState
 	ViewerCount int
+	// QueueDelay is the delay that all viewers have in excess of the usual one, or 0.
+	QueueDelay time.Duration
 	// AdmittedCount connections were let in, HandshakeCount began their handshake, and
 	// WaitingCount still wait for theirs.
 	AdmittedCount, HandshakeCount, WaitingCount int
@@ -41,13 +56,38 @@ type Sample struct {
 // Controller computes the admitted share. Its zero value admits everything.
 type Controller struct {
 	DroppedShare float64
+	// IsSurging is true if the last period has admitted more than the guaranteed rate, or remainingSurgeCount is positive.
+	IsSurging bool
 	// lastPath is the last verdict other than PathUnknown.
 	lastPath PathState
+	// queuedCount is the number of consecutive periods that a queue has throttled.
+	queuedCount, remainingSurgeCount int
+}
+
+func findGuaranteedRate(sample Sample) int {
+	return max(sample.ViewerCount/viewersPerGuaranteedJoin, minGuaranteedJoinRate)
+}
+
+// findQueueFactor returns the change of the share that keeps a queue short.
+func (c *Controller) findQueueFactor(sample Sample) float64 {
+	floor := float64(findGuaranteedRate(sample)/2) / float64(sample.AdmittedCount+1)
+	if sample.QueueDelay < maxQueueDelay || c.DroppedShare == 0 && !c.IsSurging {
+		c.queuedCount = 0
+		if sample.QueueDelay < maxQueueDelay/2 || c.DroppedShare == 0 {
+			return math.Inf(1)
+		}
+		return max(1, floor)
+	}
+	c.remainingSurgeCount = surgePeriodCount
+	if c.queuedCount++; sample.QueueDelay >= 2*maxQueueDelay && c.queuedCount <= maxUrgentPeriodCount {
+		return 0.25
+	}
+	return max(0.6, floor)
 }
 
 // findPathFactor returns the change of the share that the path to the viewers allows.
 func (c *Controller) findPathFactor(sample Sample) float64 {
-	guaranteedRate := max(sample.ViewerCount/viewersPerGuaranteedJoin, minGuaranteedJoinRate)
+	guaranteedRate := findGuaranteedRate(sample)
 	factor := 1.0
 	switch {
 	case sample.Path == PathClear:
@@ -83,7 +123,9 @@ func findCPUFactor(sample Sample) float64 {
 
 // Update returns the share for the next period.
 func (c *Controller) Update(sample Sample) float64 {
-	factor := c.findPathFactor(sample)
+	c.remainingSurgeCount = max(c.remainingSurgeCount-1, 0)
+	c.IsSurging = sample.AdmittedCount > findGuaranteedRate(sample) || c.remainingSurgeCount > 0
+	factor := min(c.findPathFactor(sample), c.findQueueFactor(sample))
 	if c.DroppedShare > 0 || sample.WaitingCount > sample.HandshakeCount {
 		factor = min(factor, findCPUFactor(sample))
 	}

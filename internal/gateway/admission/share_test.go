@@ -2,6 +2,7 @@ package admission
 
 import (
 	"testing"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 )
@@ -42,4 +43,31 @@ func TestQueueAfterSaturationHalvesTheGuaranteedRate(t *testing.T) {
 	if expected := viewerCount / viewersPerGuaranteedJoin / 2; sample.AdmittedCount < expected-2 || sample.AdmittedCount > expected {
 		t.Errorf("AdmittedCount is %d, expected about %d", sample.AdmittedCount, expected)
 	}
+}
+
+func TestShortQueueThrottlesOnlyASurge(t *testing.T) {
+	const viewerCount, guaranteedRate = 50_000, 50_000 / viewersPerGuaranteedJoin
+	runPeriods := func(controller *Controller, periodCount, offeredCount int, queueDelay time.Duration) (admittedCount int) {
+		for range periodCount {
+			admittedCount = int(float64(offeredCount) * (1 - controller.DroppedShare))
+			controller.Update(Sample{Path: PathClear, ViewerCount: viewerCount, QueueDelay: queueDelay, AdmittedCount: admittedCount})
+		}
+		return admittedCount
+	}
+	testutil.RequireEqual(t, "admitted at the normal rate", runPeriods(new(Controller), 100, guaranteedRate, 3*maxQueueDelay), guaranteedRate)
+	testutil.RequireEqual(t, "admitted without a queue", runPeriods(new(Controller), 100, 1000, maxQueueDelay-1), 1000)
+
+	var controller Controller
+	if count := runPeriods(&controller, 4, 1000, 2*maxQueueDelay); count > guaranteedRate/4 {
+		t.Errorf("%d are admitted behind a growing queue, expected at most %d", count, guaranteedRate/4)
+	}
+	if count := runPeriods(&controller, 2*maxUrgentPeriodCount, 1000, 2*maxQueueDelay); count < guaranteedRate/2-2 || count > guaranteedRate/2 {
+		t.Errorf("%d are admitted behind a lasting queue, expected about %d", count, guaranteedRate/2)
+	}
+	testutil.RequireEqual(t, "admitted after the queue", runPeriods(&controller, 30, 1000, 0), 1000)
+	if count := runPeriods(&controller, 2, guaranteedRate, 2*maxQueueDelay); count > guaranteedRate/4 {
+		t.Errorf("%d are admitted behind a queue soon after a surge, expected at most %d", count, guaranteedRate/4)
+	}
+	runPeriods(&controller, surgePeriodCount+30, guaranteedRate, 0)
+	testutil.RequireEqual(t, "admitted long after a surge", runPeriods(&controller, 10, guaranteedRate, 2*maxQueueDelay), guaranteedRate)
 }

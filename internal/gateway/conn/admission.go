@@ -68,7 +68,8 @@ func (s *Server) AdjustAdmission() error {
 		sample.WaitingCount = l.quietPool.countWaiters(1) + l.busyPool.countWaiters(1)
 	}
 	s.sampleCPU()
-	sample.Path, sample.ViewerCount = s.hub.ProbeLatency(a.getShare() < 1)
+	sample.Path, sample.ViewerCount = s.hub.ProbeLatency(a.getShare() < 1 || a.controller.IsSurging)
+	sample.QueueDelay = s.hub.GetQueueDelay()
 	if s.member != nil {
 		return s.adjustHostAdmission(sample)
 	}
@@ -84,7 +85,7 @@ func (s *Server) adjustHostAdmission(sample admission.Sample) error {
 		sample.ViewerCount = host.ConnectionCount / host.AcceptorCount
 		a.controller.Update(sample)
 	} else {
-		a.controller.DroppedShare = host.DroppedShare
+		a.controller.DroppedShare, a.controller.IsSurging = host.DroppedShare, false
 	}
 	a.droppedShareBits.Store(math.Float64bits(a.controller.DroppedShare))
 	s.ReviewElection()

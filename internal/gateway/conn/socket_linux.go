@@ -69,12 +69,14 @@ func waitForClientHello(socket net.Conn, block bool) bool {
 }
 
 // ConfigureListener delays accept until the ClientHello has arrived, which saves
-// one wake-up per connection, and lets connections outlast congestion.
+// one wake-up per connection, bounds the packets of a dial, and lets connections outlast congestion.
 func ConfigureListener(_, _ string, raw syscall.RawConn) (err error) {
-	const deferSeconds = 1
+	// Behind a long queue, each copy of a SYN-ACK causes a reset. Clients count on this limit.
+	const deferSeconds, synAckRetryCount = 1, 2
 	controlErr := raw.Control(func(fd uintptr) {
 		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, deferSeconds)
-		rawsocket.LimitRetransmissionDelay(int(fd), protocol.CongestedIdleTimeout)
+		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_SYNCNT, synAckRetryCount) // A kernel that lacks it keeps its default.
+		rawsocket.ConfigureRetransmissions(int(fd), protocol.CongestedIdleTimeout)
 	})
 	return errors.Join(err, controlErr)
 }

@@ -74,6 +74,7 @@ type latencyProber struct {
 	// probeCount is the size of the sample so far. late uses lateProbeDelay, and slow slowProbeDelay.
 	probeCount int
 	late, slow delayCounter
+	queue      queueDelayEstimator
 	// isAlert is true from a late probe, and while recovering, until the next verdict of PathClear.
 	isAlert   bool
 	lastState admission.PathState
@@ -92,6 +93,7 @@ func (p *latencyProber) probeLatency(isThrottling bool) (state admission.PathSta
 			state, *p = admission.PathClear, latencyProber{hub: p.hub, late: p.late, slow: p.slow, congestedUntil: p.congestedUntil}
 			return
 		}
+		p.queue.endSample(isThrottling || p.isAlert)
 		if state = p.evaluateSample(p.hub.now); !p.hasLiveAudience() {
 			state = p.handleSilence(state)
 			return
@@ -165,6 +167,7 @@ func (p *latencyProber) handleSilence(state admission.PathState) admission.PathS
 
 func (p *latencyProber) discardSample() {
 	p.round, p.probeCount, p.late.timelyCount, p.slow.timelyCount = nil, 0, 0, 0
+	p.queue.discardSample()
 }
 
 // sendProbes requires hasLiveAudience.
@@ -173,6 +176,7 @@ func (p *latencyProber) sendProbes(probeCount int) {
 	p.round, p.sentAt = make(map[*viewer]struct{}, probeCount), p.hub.now
 	// A probe for which no viewer is found counts as late, since every live one still owes an answer.
 	p.probeCount += probeCount
+	p.queue.probeCount += probeCount
 	for drawCount := probeCount * maxDrawsPerProbe; len(p.round) < probeCount && drawCount > 0; drawCount-- {
 		v := p.hub.viewers.slots[rand.N(len(p.hub.viewers.slots))]
 		// An unanswered ping shows past loss, for which TCP may back off long after its end.
@@ -186,7 +190,12 @@ func (p *latencyProber) sendProbes(probeCount int) {
 }
 
 func (p *latencyProber) receiveProbeReply(v *viewer) {
-	if _, isInRound := p.round[v]; isInRound && p.hub.now-p.sentAt <= lateProbeDelay {
+	_, isInRound := p.round[v]
+	if isInRound {
+		// The wait for the event loop is no queue of the network.
+		p.queue.recordAnswer(p.hub.now - p.sentAt - v.link.ReadInputAge())
+	}
+	if isInRound && p.hub.now-p.sentAt <= lateProbeDelay {
 		if p.late.timelyCount++; p.hub.now-p.sentAt <= slowProbeDelay {
 			p.slow.timelyCount++
 		}
@@ -206,6 +215,17 @@ func (p *latencyProber) cancelProbe(v *viewer) {
 // ProbeLatency must be called once in SweepPeriod, with isThrottling if the caller needs a prompt result. It takes the mutex.
 func (h *Hub) ProbeLatency(isThrottling bool) (state admission.PathState, viewerCount int) {
 	return h.prober.probeLatency(isThrottling)
+}
+
+// GetQueueDelay returns the queue that the last ProbeLatency has measured, or 0. It takes the mutex.
+func (h *Hub) GetQueueDelay() time.Duration {
+	h.Lock()
+	defer h.Unlock()
+	if h.now < h.prober.recoveringUntil {
+		// TCP has just measured long round trips and tolerates a queue, so slowProbeDelay applies.
+		return 0
+	}
+	return h.prober.queue.delay
 }
 
 // IsCongested reports whether the probes have shown congestion within congestionMemory. It takes the mutex.

@@ -9,19 +9,17 @@ import (
 const (
 	// tcpRTOMaxMillis is the option TCP_RTO_MAX_MS of Linux 6.15, which package unix lacks.
 	tcpRTOMaxMillis = 44
-	// maxRetransmissionDelay replaces the kernel's 120 s.
-	maxRetransmissionDelay = 4 * time.Second
+	// maxRetransmissionDelay is the kernel's default and its maximum. With a limit below the round
+	// trip, TCP repeats every segment, and the copies keep a long queue full.
+	maxRetransmissionDelay = 120 * time.Second
 )
 
-// LimitRetransmissionDelay makes a TCP socket resume within maxRetransmissionDelay of the end
-// of an outage, rather than after as long again as the outage has lasted. The socket fails
-// once data has not been acknowledged for timeout. Accepted sockets inherit both from their
-// listener. A kernel that lacks an option keeps its default.
-func LimitRetransmissionDelay(fd int, timeout time.Duration) {
-	// By default the kernel gives up after 15 retransmissions, however short their delays are.
-	if SetUserTimeout(fd, timeout) == nil {
-		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, tcpRTOMaxMillis, int(maxRetransmissionDelay.Milliseconds()))
-	}
+// ConfigureRetransmissions lets a TCP socket back off in full, whatever the sysctl tcp_rto_max_ms is.
+// The socket fails once data has not been acknowledged for timeout. Accepted sockets inherit both
+// from their listener. A kernel that lacks an option keeps its default.
+func ConfigureRetransmissions(fd int, timeout time.Duration) {
+	_ = SetUserTimeout(fd, timeout)
+	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, tcpRTOMaxMillis, int(maxRetransmissionDelay.Milliseconds()))
 }
 
 // SetUserTimeout sets TCP_USER_TIMEOUT. A timeout of 0 selects the kernel's default.
