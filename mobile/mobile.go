@@ -134,10 +134,7 @@ func Start(config *Config, login Login) (*Session, error) {
 		return nil, err
 	}
 	s.clientConfig.Login, s.clientConfig.UseCash, s.clientConfig.Logger = adaptLogin(login), config.UseCash, slog.Default()
-	directory, err := watch.CreateAccountDirectory(config.StateDirectory, config.Account)
-	if err != nil {
-		return nil, err
-	}
+	directory, _ := watch.CreateAccountDirectory(config.StateDirectory, config.Account) // Without the directory, the wallet reports its own failure.
 	s.walletPath = filepath.Join(directory, "mobile.wallet")
 	transportConfig := webrtc.Config{RelayOnly: config.RelayOnly}
 	if gateway, err := url.Parse(config.GatewayURL); err == nil && httpserver.IsLoopback(gateway.Host) {

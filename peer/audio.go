@@ -24,7 +24,7 @@ func (s *scheduler) requestAudioLocked(id manifest.ChunkID, now time.Time) bool 
 	// The cursor stays while the player is blocked on this read, so it cannot make the read due.
 	playhead := cursor.Start
 	if s.env.window.hasPlayhead(now) {
-		playhead = s.env.window.estimatePlayhead(chunk.Start, now)
+		playhead = s.env.window.estimateBlockedPlayhead(chunk.Start, now)
 	}
 	slack, grace := s.computeSlack(chunk, playhead)
 	if !s.env.window.hasPlayhead(now) {

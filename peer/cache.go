@@ -62,7 +62,7 @@ func (c *chunkCache) wakeWaitersLocked(id manifest.ChunkID, err error) {
 }
 
 // loadChunk fills data with a cached chunk. It removes a chunk that the Store
-// has lost, or that an earlier process stored and that fails verification.
+// has lost, or whose bytes fail verification.
 func (c *chunkCache) loadChunk(ctx context.Context, id manifest.ChunkID, data []byte) (cacheEntry, bool) {
 	c.env.mutex.Lock()
 	entry := c.find(id)
@@ -73,8 +73,8 @@ func (c *chunkCache) loadChunk(ctx context.Context, id manifest.ChunkID, data []
 	snapshot := *entry
 	c.env.mutex.Unlock()
 
-	intact := c.store.get(id, data)
-	if intact && snapshot.verified {
+	intact, isTrusted := c.store.get(id, data)
+	if intact && isTrusted && snapshot.verified {
 		return snapshot, true
 	}
 	if intact {

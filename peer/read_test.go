@@ -250,3 +250,13 @@ func TestNewRefusesInvalidConfigurations(t *testing.T) {
 		}
 	}
 }
+
+func TestChunkThatChangesInTheStoreIsNotPlayed(t *testing.T) {
+	origin, store := newTestOrigin(t), &mapStore{chunks: map[manifest.ChunkID][]byte{}}
+	p := origin.startPeer(t, Config{Store: store})
+	origin.expectChunk(t, p, 0, SourceOrigin)
+	store.mutex.Lock()
+	store.chunks[manifest.ChunkID{}][0] ^= 1
+	store.mutex.Unlock()
+	origin.expectChunk(t, p, 0, SourceOrigin)
+}

@@ -36,6 +36,9 @@ func (s *scheduler) scheduleLocked(now time.Time) {
 	}
 	playhead := s.env.window.estimatePlayhead(first.Start, now)
 	readAheadEnd := s.getReadAheadEndLocked(first, playhead)
+	if len(s.cache.waiters[s.env.window.cursor]) > 0 {
+		playhead = s.env.window.estimateBlockedPlayhead(first.Start, now)
+	}
 	for id := s.env.window.cursor; s.env.window.contains(id); id.Index++ {
 		chunk := s.origin.peekChunkLocked(id, now)
 		if chunk == nil || chunk.Start >= readAheadEnd {

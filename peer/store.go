@@ -23,12 +23,20 @@ type Store interface {
 	List() []StoredChunk
 }
 
+// TrustedStore is a Store whose bytes nothing else can change, as in memory. The Peer hashes
+// its chunks only once, and those of any other Store at each read.
+type TrustedStore interface {
+	Store
+	// MarkTrusted is never called.
+	MarkTrusted()
+}
+
 // StoredChunk is an entry of Store.List.
 type StoredChunk struct {
 	ID   manifest.ChunkID
 	Size int
 	// Verified asserts that the bytes match the manifest. Otherwise the Peer hashes
-	// them before their first use, as is right for anything read from a disk.
+	// them before their first use. It counts only for a TrustedStore.
 	Verified bool
 }
 
@@ -45,12 +53,14 @@ func (s *chunkStore) put(id manifest.ChunkID, data []byte) {
 	}
 }
 
-func (s *chunkStore) get(id manifest.ChunkID, buffer []byte) bool {
+// get fills buffer. isTrusted is false if the bytes may have changed since they were stored.
+func (s *chunkStore) get(id manifest.ChunkID, buffer []byte) (found, isTrusted bool) {
 	if data, found := s.memory.Load(id); found {
 		copy(buffer, data.([]byte))
-		return true
+		return true, true
 	}
-	return s.backend != nil && s.backend.Get(id, buffer)
+	_, isTrusted = s.backend.(TrustedStore)
+	return s.backend != nil && s.backend.Get(id, buffer), isTrusted
 }
 
 func (s *chunkStore) delete(ids ...manifest.ChunkID) {

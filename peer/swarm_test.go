@@ -3,8 +3,10 @@ package peer
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/media/origin/synthetic"
 	"github.com/novellastream/chunkpay/internal/viewer/peerwire"
@@ -116,5 +118,24 @@ func TestSpendingLimitHoldsAfterAPriceCut(t *testing.T) {
 		s.Update(func() {
 			testutil.RequireEqual(t, "price of the last chain", s.Chains[len(s.Chains)-1].Terms.Price, s.ChainPrice)
 		})
+	})
+}
+
+func TestBufferingPlayerDoesNotWaitForASlowUploader(t *testing.T) {
+	runSwarm(t, func(t *testing.T, s *swarm) {
+		const bufferTime = 10 * time.Second
+		s.startUploader("uploader", heldCount, Config{}).setUploadCap(1_500_000)
+		downloader := s.startViewer("downloader", Config{})
+		go func() {
+			for downloader.SetPlayhead(0); sleep.For(t.Context(), time.Second) == nil; {
+				downloader.SetPlayhead(0)
+			}
+		}()
+		synctest.Wait()
+		start := time.Now()
+		downloader.playChunks(0, uint32(bufferTime/synthetic.ChunkDuration))
+		if elapsed := time.Since(start); elapsed > bufferTime || downloader.Statistics().PairCount == 0 {
+			t.Errorf("%v of video took %v beside %d pairs, expected no longer, and a pair", bufferTime, elapsed, downloader.Statistics().PairCount)
+		}
 	})
 }

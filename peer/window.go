@@ -61,6 +61,15 @@ func (w *window) isPlaying(now time.Time) bool { return w.started && now.Sub(w.r
 
 func (w *window) hasPlayhead(now time.Time) bool { return now.Sub(w.playheadSetAt) < playheadTimeout }
 
+// estimateBlockedPlayhead is estimatePlayhead for a player with a blocked read, and at most limit. A player
+// whose playhead has stopped may be waiting for that read, so its deadlines pass as if it had played on.
+func (w *window) estimateBlockedPlayhead(limit time.Duration, now time.Time) time.Duration {
+	if w.hasPlayhead(now) {
+		return min(w.playhead+now.Sub(w.playheadMovedAt), limit)
+	}
+	return limit
+}
+
 // estimatePlayhead returns the play time on screen, given the Start of the chunk
 // at the cursor. It assumes that playback has continued since SetPlayhead.
 func (w *window) estimatePlayhead(cursorStart time.Duration, now time.Time) time.Duration {

@@ -92,6 +92,9 @@ func runPublish(command *cobra.Command, directory string, flags publishFlags) (*
 		return nil, fmt.Errorf("--keys is %q, expected %s or %s", flags.keys, publish.KeysPublic, publish.KeysExternal)
 	}
 	layout, err := publish.ScanTitle(directory, flags.Options)
+	if err == nil {
+		err = layout.CheckSource(cluster.OriginDirectory(), flags.name)
+	}
 	if err == nil && !flags.signOnly {
 		err = layout.CheckInstall(flags.name, keyPolicy)
 	}

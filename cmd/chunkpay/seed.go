@@ -6,11 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os/signal"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -50,8 +48,7 @@ func newSeedCommand() *cobra.Command {
 }
 
 func runSeed(command *cobra.Command, flags *watchFlags, settings seed.Settings) error {
-	// Otherwise a write to a closed output ends the process.
-	signal.Ignore(syscall.SIGPIPE)
+	defer handleTerminalLoss(command)()
 	if !(flags.uploadMbit > 0) || flags.cacheMiB < 32 || settings.MaxTitles < 1 || settings.MaxTitles > seed.MaxTitles {
 		return fmt.Errorf("--upload-mbit is %v, --cache-mib %d and --max-titles %d; expected above 0, at least 32, and 1 to %d",
 			flags.uploadMbit, flags.cacheMiB, settings.MaxTitles, seed.MaxTitles)

@@ -20,10 +20,7 @@ func newViewerConfig(settings *config.Cluster, account, loginToken, walletName s
 	if err != nil {
 		return client.Config{}, err
 	}
-	directory, err := watch.CreateAccountDirectory(settings.Directory, account)
-	if err != nil {
-		return client.Config{}, err
-	}
+	directory, _ := watch.CreateAccountDirectory(settings.Directory, account) // Without the directory, opening the wallet fails.
 	viewer := client.Config{
 		Directory: client.StaticGateways(settings.ListPublicAddresses()...),
 		Login:     client.StaticLogin(loginToken),

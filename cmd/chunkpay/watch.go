@@ -45,8 +45,7 @@ func newWatchCommand() *cobra.Command {
 }
 
 func runWatch(command *cobra.Command, name string, flags *watchFlags) error {
-	// Otherwise a write to a closed output ends the process.
-	signal.Ignore(syscall.SIGPIPE)
+	defer handleTerminalLoss(command)()
 	if err := manifest.ValidateName(name); err != nil {
 		return err
 	}
@@ -97,6 +96,18 @@ func runWatch(command *cobra.Command, name string, flags *watchFlags) error {
 	printer.printFinalStatus()
 	logCloseError(closeErr)
 	return err
+}
+
+// handleTerminalLoss keeps a peer's process alive until it has settled. A closed output is
+// ignored, and a closed terminal stops command like Ctrl-C, unless it runs under nohup.
+func handleTerminalLoss(command *cobra.Command) (stop func()) {
+	signal.Ignore(syscall.SIGPIPE)
+	if signal.Ignored(syscall.SIGHUP) {
+		return func() {}
+	}
+	ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGHUP)
+	command.SetContext(ctx)
+	return stop
 }
 
 // logCloseError says what has become of the tokens that a peer held at its end.

@@ -84,10 +84,7 @@ func (f *watchFlags) buildOptions(command *cobra.Command, name string) (options 
 	if isInRange := f.uploadMbit >= 0 && f.uploadMbit <= maxUploadMbit; !isInRange {
 		return options, fmt.Errorf("--upload-mbit is %v, expected a number from 0 to %d", f.uploadMbit, maxUploadMbit)
 	}
-	accountDirectory, err := watch.CreateAccountDirectory(getDirectory(command), f.account)
-	if err != nil {
-		return options, err
-	}
+	accountDirectory, _ := watch.CreateAccountDirectory(getDirectory(command), f.account) // Without the directory, the wallet and the cache report their own failures.
 	options = watch.Options{
 		Name: name, TitleURL: f.titleURL, EntitlementCarrier: watch.Carrier(f.entitlementCarrier),
 		CacheDirectory: filepath.Join(accountDirectory, "cache", name),

@@ -2,6 +2,8 @@ package seed
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -51,7 +53,12 @@ type premiereState struct {
 type pendingPremiere struct {
 	Premiere
 	fetchAt time.Time
+	// retryDelay is the delay before fetchAt if an attempt has failed, or 0.
+	retryDelay time.Duration
 }
+
+// errNoTicket ends the attempts at a premiere whose title the login may not have.
+var errNoTicket = errors.New("the gateway has refused the title")
 
 // placePremieres fetches the next premiere, once the device has a slot for it.
 func (s *Seeder) placePremieres(ctx context.Context, state *premiereState) {
@@ -101,21 +108,26 @@ func (s *Seeder) placePremieres(ctx context.Context, state *premiereState) {
 		h, err = s.replaceHolding(ctx, slot, replaced, premiere.Title, int64(count)*manifest.ChunkSize)
 	}
 	if err == nil {
-		err = s.fetchPremiere(ctx, state, h, premiere, count)
+		err = s.fetchPremiere(ctx, h, premiere.Premiere, count)
 	}
 	if err != nil && ctx.Err() == nil {
 		s.logger.Warn("a premiere was not fetched", "title", premiere.Title, "error", err)
 	}
+	if err != nil && !errors.Is(err, errNoTicket) {
+		premiere.retryDelay = min(max(2*premiere.retryDelay, tickInterval), premiereInterval)
+		premiere.fetchAt = time.Now().Add(premiere.retryDelay)
+		state.pending = append(state.pending, premiere)
+	}
 }
 
-// fetchPremiere fetches count chunks into h, if the login may have the title. Without a gateway, it tries again later.
-func (s *Seeder) fetchPremiere(ctx context.Context, state *premiereState, h *holding, premiere pendingPremiere, count uint32) error {
+// fetchPremiere fetches count chunks into h, if the login may have the title.
+func (s *Seeder) fetchPremiere(ctx context.Context, h *holding, premiere Premiere, count uint32) error {
 	first := manifest.ChunkID{Track: premiere.Track}
 	ticketCtx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	if err := h.peer.WaitForTicket(ticketCtx, first); err != nil {
-		if !h.peer.Client().Connected() {
-			state.pending = append(state.pending, pendingPremiere{premiere.Premiere, time.Now().Add(min(premiereInterval, time.Until(premiere.ReleaseAt)/2))})
+		if h.peer.Client().Connected() {
+			err = fmt.Errorf("%w: %w", errNoTicket, err)
 		}
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -140,7 +152,7 @@ func (s *Seeder) selectPremieres(ctx context.Context, state *premiereState) {
 			state.sampled = append(state.sampled, premiere.Title)
 			if rand.Float64() < premiere.Share {
 				delay := rand.Float64() * float64(min(time.Until(premiere.ReleaseAt)/4*3, maxPlacementSpread))
-				state.pending = append(state.pending, pendingPremiere{premiere, time.Now().Add(time.Duration(delay))})
+				state.pending = append(state.pending, pendingPremiere{Premiere: premiere, fetchAt: time.Now().Add(time.Duration(delay))})
 			}
 		}
 	}

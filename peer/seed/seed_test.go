@@ -249,3 +249,23 @@ func TestPremiereNeedsATicketForItsTitle(t *testing.T) {
 		})
 	}
 }
+
+func TestPremiereIsTriedAgainAfterAFailure(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		origin, premiere, attemptCount := newCountingOrigin(), newPremiere(), 0
+		seeder := testutil.Must(New(Config{
+			Uplink: new(peer.Uplink), Settings: consent,
+			ListPremieres: func(context.Context) ([]Premiere, error) { return []Premiere{premiere}, nil },
+			StartPeer: func(ctx context.Context, _ int, _ string, config peer.Config) (*peer.Peer, error) {
+				if attemptCount++; attemptCount <= 3 {
+					return nil, manifest.ErrUnavailable
+				}
+				config.Title = origin.openTitle(ctx)
+				return peer.New(config)
+			},
+		}))
+		defer seeder.Abort()
+		time.Sleep(timeToRelease)
+		testutil.RequireEqual(t, "fetched chunks", origin.chunkCount.Load(), 40)
+	})
+}

@@ -20,6 +20,9 @@ type regeneratingStore struct {
 	altered                  sync.Map // From manifest.ChunkID to []byte.
 }
 
+// MarkTrusted implements peer.TrustedStore.
+func (*regeneratingStore) MarkTrusted() {}
+
 func (s *regeneratingStore) Put(id manifest.ChunkID, data []byte) error {
 	if !s.catalog.IsChunk(data, s.title, id.Index) {
 		s.altered.Store(id, slices.Clone(data))

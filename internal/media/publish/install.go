@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/novellastream/chunkpay/internal/base/durable"
+	"github.com/novellastream/chunkpay/manifest"
 )
 
 const (
@@ -94,6 +95,19 @@ func removeWorkDirectories(originDirectory string) error {
 		err = errors.Join(err, os.RemoveAll(workDirectory))
 	}
 	return err
+}
+
+// CheckSource refuses a directory that originDirectory serves under another name than name. Sign
+// would replace that title's manifest.
+func (l *Layout) CheckSource(originDirectory, name string) error {
+	entries, _ := os.ReadDir(originDirectory) // Without the directory, no title is served.
+	for _, entry := range entries {
+		servedPath, err := resolveRealPath(filepath.Join(originDirectory, entry.Name()))
+		if _, statErr := os.Stat(filepath.Join(servedPath, manifest.RootPath)); err == nil && statErr == nil && servedPath == string(l.directory) && entry.Name() != name {
+			return fmt.Errorf("the origin serves %s as title %q, which a manifest for %q would take offline; publish a copy of the directory", l.directory, entry.Name(), name)
+		}
+	}
+	return nil
 }
 
 // checkDestination reports whether the title's directory is destination itself.

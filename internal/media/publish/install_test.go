@@ -97,3 +97,15 @@ func TestInstallCleansUpAfterKilledProcesses(t *testing.T) {
 	testutil.RequireEqual(t, "work directories", len(testutil.Must(filepath.Glob(filepath.Join(originDirectory, ".install-*")))), 0)
 	testutil.RequireEqual(t, "the other title", string(testutil.Must(os.ReadFile(filepath.Join(originDirectory, "other", "0.ts")))), "old")
 }
+
+func TestServedDirectoryIsNotSignedForAnotherName(t *testing.T) {
+	originDirectory := t.TempDir()
+	publishtest.Publish(t, publishtest.WriteFiles(t, twoRenditions), "film", originDirectory)
+	layout, err := publish.ScanTitle(filepath.Join(originDirectory, "film"), publish.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if sameErr, otherErr := layout.CheckSource(originDirectory, "film"), layout.CheckSource(originDirectory, "film-2"); sameErr != nil || otherErr == nil {
+		t.Errorf("CheckSource returned %v for the same name and %v for another, expected an error only for the other", sameErr, otherErr)
+	}
+}

@@ -52,7 +52,7 @@ func NewClientConfig(gatewayURL string, authorityPEM []byte) (client.Config, err
 }
 
 // CreateAccountDirectory returns the directory of an account's local files under
-// parent. Its name is a hash, because an account name can hold any character.
+// parent. Its name is a hash, because an account name can hold any character. It returns the path also with an error.
 func CreateAccountDirectory(parent, account string) (string, error) {
 	digest := sha256.Sum256([]byte(account))
 	directory := filepath.Join(parent, "viewers", fmt.Sprintf("%x", digest[:16]))
