@@ -63,6 +63,9 @@ func decodeKey(value js.Value) manifest.ChunkID {
 	return manifest.ChunkID{Track: uint16(key >> 32), Index: uint32(key)}
 }
 
+// MarkTrusted implements peer.TrustedStore.
+func (chunkStore) MarkTrusted() {}
+
 func (s chunkStore) Put(id manifest.ChunkID, data []byte) error {
 	return jsbridge.Try(func() { s.chunks.Call("set", encodeKey(id), jsbridge.NewByteArray(data)) })
 }
