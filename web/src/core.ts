@@ -173,6 +173,9 @@ declare const Go: new () => {
 /** The classic script that holds this package. It is known only while that script is evaluated. */
 const scriptUrl = typeof document === "object" && (document.currentScript as HTMLScriptElement | null)?.src;
 
+/** All titles of a page share the download, so one that hangs must end. */
+const STALL_TIMEOUT_MS = 20_000;
+
 let loading: Promise<Core> | undefined;
 
 /** Returns the module, which all sessions of a page share. A failed load is retried by the next call. */
@@ -191,19 +194,40 @@ function getDefaultUrl(): URL {
     : new URL("chunkpay.wasm", scriptUrl || document.baseURI);
 }
 
-/** It rejects with a TypeError after a network error. */
+/** It rejects with a TypeError after a network error, and if the download stalls. */
 async function instantiateModule(
   url: string | URL,
   cache: RequestCache,
   imports: WebAssembly.Imports,
 ): Promise<WebAssembly.Instance> {
-  const response = await fetch(url, { cache });
-  if (!response.ok) throw new Error(`${response.url} returned HTTP status ${response.status}`);
-  // Only streaming compilation uses the browser's cache of compiled code, and it requires this media type.
-  const { instance } = await (response.headers.get("Content-Type") === "application/wasm"
-    ? WebAssembly.instantiateStreaming(response, imports)
-    : WebAssembly.instantiate(await response.arrayBuffer(), imports));
-  return instance;
+  const controller = new AbortController();
+  let timer: number | undefined;
+  const restartTimer = () => {
+    clearTimeout(timer);
+    timer = setTimeout(() => controller.abort(), STALL_TIMEOUT_MS);
+  };
+  const followProgress = async ({ body }: Response) => {
+    const reader = body?.getReader();
+    while (reader && !(await reader.read()).done) restartTimer();
+    clearTimeout(timer);
+  };
+  try {
+    restartTimer();
+    const response = await fetch(url, { cache, signal: controller.signal });
+    if (!response.ok) throw new Error(`${response.url} returned HTTP status ${response.status}`);
+    followProgress(response.clone()).catch(() => undefined);
+    // Only streaming compilation uses the browser's cache of compiled code, and it requires this media type.
+    const { instance } = await (response.headers.get("Content-Type") === "application/wasm"
+      ? WebAssembly.instantiateStreaming(response, imports)
+      : WebAssembly.instantiate(await response.arrayBuffer(), imports));
+    return instance;
+  } catch (error) {
+    throw controller.signal.aborted
+      ? new TypeError(`the download of the module received no byte for ${STALL_TIMEOUT_MS} ms`)
+      : error;
+  } finally {
+    clearTimeout(timer);
+  }
 }
 
 async function startCore(url: string | URL = getDefaultUrl()): Promise<Core> {

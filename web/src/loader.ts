@@ -25,6 +25,8 @@ import { ChunkpayError, type Options } from "./types.js";
 
 const WHOLE_FILE = { start: 0, end: Infinity };
 const MANIFEST_OUTAGE_RETRY_DELAY_MS = 1000;
+/** The longest that the repeat of a playlist waits for the refresh of the browser's cache. */
+const REFRESH_TIMEOUT_MS = 5000;
 /** Matches a line of an HLS playlist that is a relative path. */
 const RELATIVE_URI_PATTERN = /^[^#\s/<][^:?\n]*(\?|$)/m;
 /** The longest URI in an error message. One with the scheme `data` may have any length. */
@@ -63,6 +65,8 @@ export class TitleLoader {
   #manifestLoading: Promise<Manifest> | undefined;
   /** Whether the browser's cache may hold a manifest of an earlier publication. */
   #isManifestStale = false;
+  /** The latest refresh of the browser's cache. It never rejects. */
+  #cacheRefreshing: Promise<void> | undefined;
   /** Whether the player has a playlist, from which all its other URLs follow. */
   #hasPlaylist = false;
   /** The text of the player's current top playlist, if that is the title's and has content steering. */
@@ -163,7 +167,20 @@ export class TitleLoader {
     return isForCdn ? this.cdn.send(request, httpRequest, isPremium) : request.send(httpRequest);
   }
 
+  /** After a new publication, a cache may hold the old playlist or manifest. Some players never repeat a first playlist. */
   async #loadPlaylist(request: PlayerRequest): Promise<HttpResponse> {
+    try {
+      return await this.#loadPlaylistOnce(request);
+    } catch (error) {
+      const { code } = convertError(error);
+      if (code === "not_listed" && !this.#hasPlaylist) this.#discardManifest();
+      else if (code !== "integrity") throw error;
+      await Promise.race([this.#cacheRefreshing, new Promise((resolve) => setTimeout(resolve, REFRESH_TIMEOUT_MS))]);
+      return this.#loadPlaylistOnce(request);
+    }
+  }
+
+  async #loadPlaylistOnce(request: PlayerRequest): Promise<HttpResponse> {
     const url = new URL(request.url);
     const [path] = this.#locations.listPaths(url);
     // The player asks for a segment next, so this saves it a round trip.
@@ -316,12 +333,16 @@ export class TitleLoader {
       return await verification;
     } catch (error) {
       if (error instanceof ChunkpayError && error.code === "integrity") {
-        this.cdn.refreshCache(request).catch(() => undefined);
+        this.#cacheRefreshing = this.cdn.refreshCache(request).catch(() => undefined);
         // Once the player has a playlist of one publication, the manifest must stay that publication's.
-        if (!this.#hasPlaylist) [this.#manifestLoading, this.#isManifestStale] = [undefined, true];
+        if (!this.#hasPlaylist) this.#discardManifest();
       }
       throw error;
     }
+  }
+
+  #discardManifest(): void {
+    [this.#manifestLoading, this.#isManifestStale] = [undefined, true];
   }
 
   #createUnlistedError({ href }: URL, range?: string): ChunkpayError {

@@ -4,7 +4,7 @@
 export interface Player {
   getMedia(): HTMLMediaElement | null | undefined;
   /**
-   * Keeps automatic quality below the video rendition that the playlist declares with `lockedBitsPerSecond`, or lifts
+   * Keeps automatic quality below the video renditions that declare `lockedBitsPerSecond` or more, or lifts
    * the limit. It is called before the player parses the playlist, and whenever the value changes.
    */
   limitBitrate(lockedBitsPerSecond: number | undefined): void;

@@ -36,9 +36,14 @@ export class Timeline {
     const dueSeconds = startSeconds ?? (this.media?.currentTime ?? 0) + this.bufferSeconds;
     this.#hasVideo ||= track.kind === "video";
     if (track.kind === (this.#hasVideo ? "video" : "audio")) this.#offsetSeconds = titleSeconds - dueSeconds;
+    let deadlineMs: number | undefined;
     return () => {
-      if (!this.media || this.bufferSeconds < MIN_BUFFER_SECONDS) return 0;
-      return (dueSeconds - this.media.currentTime) / Math.max(this.media.playbackRate, 1);
+      // Shaka sets the rate to 0 while it buffers.
+      if (!this.media || this.bufferSeconds < MIN_BUFFER_SECONDS || this.media.playbackRate === 0) return 0;
+      const slackSeconds = (dueSeconds - this.media.currentTime) / Math.max(this.media.playbackRate, 1);
+      // A player may also stay paused until it has this segment, so the slack runs out while the position stands still.
+      deadlineMs ??= performance.now() + 1000 * slackSeconds;
+      return Math.min(slackSeconds, (deadlineMs - performance.now()) / 1000);
     };
   }
 }

@@ -30,6 +30,15 @@ describe("a page's entitlement", { skip: findSkipReason("chrome"), concurrency: 
     site = await Site.start();
     browser = await launchBrowser("chrome", { acceptInsecureCerts: true });
     await publishTitle(site.cluster, "premium", { form: "ladder", flags: ["--premium", "media_2.m3u8"] });
+    const splitSet = (text) => {
+      const [opening] = /<AdaptationSet[^>]*>/.exec(text);
+      return text.replace('<Representation id="2"', `</AdaptationSet>${opening.replace('id="0"', 'id="9"')}$&`);
+    };
+    // The premium rendition's average is below the peak of the best free one.
+    const addAverages = (text) =>
+      text.replace(/BANDWIDTH=(\d+)/g, (match, peak) => `${match},AVERAGE-BANDWIDTH=${peak >> 2}`);
+    const edits = { "main.mpd": splitSet, "master.m3u8": addAverages };
+    await publishTitle(site.cluster, "split", { form: "ladder", edits, flags: ["--premium", "media_2.m3u8"] });
   });
   after(async () => {
     await site?.stop();
@@ -90,6 +99,25 @@ describe("a page's entitlement", { skip: findSkipReason("chrome"), concurrency: 
         [viewer.cdn.requests.filter(({ status }) => status === 403), viewer.state.fatalErrors],
         [[], []],
       );
+    });
+  }
+
+  test("moves dash.js into an AdaptationSet that is all premium, and out of it", async (t) => {
+    const viewer = await (await createViewer(t, { player: "dash", title: "split" })).open(browser);
+    await waitForHeight(viewer, STANDARD_HEIGHT);
+    await viewer.waitUntil("it is connected", ({ statistics }) => statistics?.connected);
+    await site.cluster.run("grant-quality", viewer.account, "22s", "--reference", viewer.account);
+    await viewer.page.evaluate(() => window.chunkpay.getQuote());
+    await waitForHeight(viewer, PREMIUM_HEIGHT);
+    await waitForHeight(viewer, STANDARD_HEIGHT);
+    assert.deepEqual([viewer.state.errors, viewer.state.fatalErrors], [[], []]);
+  });
+
+  for (const player of ["shaka", "videojs"]) {
+    test(`is not needed in player ${player} for a free rendition whose peak exceeds the premium average`, async (t) => {
+      const viewer = await (await createViewer(t, { player, title: "split" })).open(browser);
+      await waitForHeight(viewer, STANDARD_HEIGHT);
+      assert.deepEqual(viewer.state.errors, []);
     });
   }
 

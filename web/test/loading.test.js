@@ -79,6 +79,24 @@ describe("a page's loading", { skip: findSkipReason("chrome"), concurrency: 4 },
     assert.deepEqual([viewer.state.forgedAppendCount, oldUploader.state.statistics.earned], [0, 0]);
   });
 
+  for (const player of ["hls", "videojs"]) {
+    test(`player ${player} plays a title that is published again while its old manifest is cached`, async (t) => {
+      const viewer = await createViewer(t, { player, title: `cached-${player}` });
+      viewer.cdn.intercept = ({ path }) =>
+        path.endsWith(".manifest") && { headers: { "Cache-Control": "max-age=600" } };
+      await publishTitle(site.cluster, `cached-${player}`, { form: "short" });
+      await (await viewer.open(browser)).waitForPosition(0.1);
+      await publishTitle(site.cluster, `cached-${player}`, { form: "advert" });
+      await viewer.page.goto("about:blank");
+      await viewer.page.goto(viewer.pageUrl);
+      await viewer.waitUntil(
+        "it plays or fails",
+        ({ videoHeight, fatalErrors }) => videoHeight === 90 || fatalErrors.length > 0,
+      );
+      assert.deepEqual([viewer.state.errors, viewer.state.fatalErrors], [[], []]);
+    });
+  }
+
   test("a title with a base URL and many auxiliary files plays", async (t) => {
     const viewer = await createViewer(t, { title: "thumbnails", player: "dash" });
     const thumbnails = `<AdaptationSet contentType="image" mimeType="image/jpeg">
@@ -161,7 +179,10 @@ describe("a page's loading", { skip: findSkipReason("chrome"), concurrency: 4 },
         window.fetch = (url, init) => {
           if (!String(url).endsWith(".wasm") || window.hasModuleFailed) return fetch(url, init);
           window.hasModuleFailed = true;
-          return new Promise((_, reject) => isBroken && reject(new TypeError("network error")));
+          return new Promise((_, reject) => {
+            if (isBroken) reject(new TypeError("network error"));
+            init?.signal?.addEventListener("abort", () => reject(init.signal.reason));
+          });
         };
       }, isBroken);
     await viewer.open(browser);
@@ -178,9 +199,14 @@ describe("a page's loading", { skip: findSkipReason("chrome"), concurrency: 4 },
     assert.deepEqual(viewer.state.errors, []);
   });
 
+  test("a download of the module that hangs is repeated", async (t) => {
+    const viewer = await openWithFailingModule(t, false);
+    await viewer.waitUntil("it is connected", ({ statistics }) => statistics?.connected);
+  });
+
   test("close does not wait for a download of the module that hangs", async (t) => {
     const viewer = await openWithFailingModule(t, false);
     const closing = viewer.page.evaluate(() => window.chunkpay.close().then(() => "closed"));
-    assert.equal(await Promise.race([closing, sleep(30_000, "waiting", { ref: false })]), "closed");
+    assert.equal(await Promise.race([closing, sleep(15_000, "waiting", { ref: false })]), "closed");
   });
 });

@@ -1,6 +1,7 @@
 import type { MediaPlayerClass } from "dashjs";
 import type { Chunkpay } from "../chunkpay.js";
 import { attachTo } from "./attachment.js";
+import { followLimit } from "./dash-tracks.js";
 import { formatLocation } from "../locations.js";
 import { decodeText } from "../manifest.js";
 import { isSuccess, type Player, type PlayerRequest } from "../player.js";
@@ -58,6 +59,7 @@ function installHooks(getChunkpay: () => Chunkpay, player: MediaPlayerClass): Pl
     );
   }
   let pageLimitKbps: number | undefined;
+  const selectTrack = followLimit(player, () => getChunkpay().entitlement !== undefined);
   // dash.js has no event for its destruction.
   const destroy = player.destroy.bind(player);
   player.destroy = () => {
@@ -80,6 +82,7 @@ function installHooks(getChunkpay: () => Chunkpay, player: MediaPlayerClass): Pl
         streaming: { abr: { maxBitrate: { video: limits.length > 0 ? Math.min(...limits) : -1 } } },
       });
       if (lockedBitsPerSecond === undefined) pageLimitKbps = undefined;
+      selectTrack(lockedBitsPerSecond);
     },
   };
 }

@@ -1,0 +1,23 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { importSource } from "./source.js";
+
+const { Timeline } = await importSource("timeline.ts");
+
+/** Returns the slack of a segment that follows a buffer of 8 s, in a player whose position stands still. */
+function requestSegment(playbackRate) {
+  const timeline = new Timeline();
+  timeline.media = { currentTime: 0, playbackRate, buffered: { length: 1, start: () => 0, end: () => 8 } };
+  return timeline.recordRequest({ track: { kind: "video" }, startSeconds: 8 }, 8);
+}
+
+test("a segment is due at once while Shaka buffers", () => assert.equal(requestSegment(0)(), 0));
+
+test("a segment becomes due although the position stands still", (t) => {
+  let nowMs = 0;
+  t.mock.method(performance, "now", () => nowMs);
+  const getSlackSeconds = requestSegment(1);
+  assert.equal(getSlackSeconds(), 8);
+  nowMs = 7000;
+  assert.equal(getSlackSeconds(), 1);
+});
