@@ -32,7 +32,8 @@ func newBrokerOverrideCommand() *cobra.Command {
 	}
 	command.Flags().UintSliceVar(&shards, "shards", nil, "shards to override (default: every waiting shard with a replica on the broker)")
 	accepted := command.Flags().Bool("accept-data-loss", false, "carry out the override")
-	return configureNodeCommand(command, func(client *adminclient.Client, _ *config.Cluster, id uint16) (string, error) {
+	minGeneration := command.Flags().Uint16("generation", 0, "lowest generation to start")
+	return configureNodeCommand(command, func(client *adminclient.Client, cluster *config.Cluster, id uint16) (string, error) {
 		status, err := client.GetBestStatus(command.Context())
 		if err != nil {
 			return "", err
@@ -54,9 +55,18 @@ func newBrokerOverrideCommand() *cobra.Command {
 			command.PrintErrf("\n%s\n\n", overrideRisks)
 			return "", errors.New("nothing was changed; repeat with --accept-data-loss to override")
 		}
+		request := admin.Override{Broker: id, AcceptDataLoss: true, MinGeneration: max(*minGeneration, findNextGeneration(cluster, selected))}
+		// It is recorded first, because an override can take effect without a reply.
+		if err := cluster.RecordOverride(request.MinGeneration); err != nil {
+			return "", fmt.Errorf("nothing was changed, because the generation cannot be recorded: %w", err)
+		}
 		var lines []string
 		for _, shard := range selected {
-			result, err := client.OverrideShard(command.Context(), admin.Override{Shard: shard.Shard, Broker: id, AcceptDataLoss: true})
+			request.Shard = shard.Shard
+			result, err := client.OverrideShard(command.Context(), request)
+			if err == nil {
+				err = cluster.RecordOverride(result.Generation)
+			}
 			if err != nil {
 				command.PrintErrln(strings.Join(lines, "\n"))
 				return "", fmt.Errorf("shard %d: %w", shard.Shard, err)
@@ -69,6 +79,16 @@ func newBrokerOverrideCommand() *cobra.Command {
 		}
 		return strings.Join(append(lines, fmt.Sprintf("Broker %d serves %d overridden shards.", id, len(selected))), "\n"), nil
 	})
+}
+
+// findNextGeneration returns one that neither shards nor an earlier command has had. A repeated
+// generation would give a new chain the ID of a lost one.
+func findNextGeneration(cluster *config.Cluster, shards []admin.ShardStatus) uint16 {
+	last := cluster.GetLastGeneration()
+	for _, shard := range shards {
+		last = max(last, shard.Generation)
+	}
+	return last + 1
 }
 
 func describeWaitingShard(shard admin.ShardStatus) string {

@@ -38,7 +38,7 @@ func newRestoreCommand() *cobra.Command {
 				return err
 			}
 			previous := settings.Restore
-			options.MinGeneration = max(options.MinGeneration, previous.Generation+1)
+			options.MinGeneration = max(options.MinGeneration, settings.GetLastGeneration()+1)
 			options.EditMetadata = func(record []byte) ([]byte, error) { return brokersettings.AdaptToRestore(record, settings) }
 			return updateArchive(command, func(writer *archive.Writer) error {
 				restored, err := writer.Restore(command.Context(), options)

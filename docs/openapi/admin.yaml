@@ -799,6 +799,10 @@ components:
         shard: {type: integer, format: int64}
         broker: {type: integer, format: int64}
         accept_data_loss: {type: boolean}
+        min_generation:
+          type: integer
+          format: int64
+          description: The lowest generation to start. Pass one above that of every earlier override, which the surviving brokers may not know.
     Savings:
       type: object
       additionalProperties: false

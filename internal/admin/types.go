@@ -140,12 +140,14 @@ type Override struct {
 	Broker uint16 `json:"broker"`
 	// AcceptDataLoss must be true.
 	AcceptDataLoss bool `json:"accept_data_loss"`
+	// MinGeneration raises the new generation above those that only lost disks know.
+	MinGeneration uint16 `json:"min_generation,omitempty"`
 }
 
 // OverrideResult answers Override.
 type OverrideResult struct {
 	Generation uint16 `json:"generation"`
-	// LostAfter is the time of the replica's last entry. Later writes are lost. It
+	// LostAfter is the time of the replica's last committed entry. Later writes are lost. It
 	// is zero if the replica is still applying its log; the audit then has it.
 	LostAfter time.Time `json:"lost_after,omitzero"`
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/durable"
 	"github.com/novellastream/chunkpay/internal/broker/shardstate"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/replica"
 	"github.com/novellastream/chunkpay/internal/storage/history"
 	"github.com/novellastream/chunkpay/internal/storage/references"
@@ -75,13 +77,17 @@ func FormatRestored(cluster *config.Cluster, restore config.Restore, shards []*h
 				hosted.Store(int(group), true)
 				return snapshots[group]
 			})
+			index := shardstate.NewIndex(directory, slog.Default())
 			for id, state := range shards {
 				if _, isHosted := hosted.Load(id); isHosted && err == nil {
 					err = errors.Join(stores[id].CopyTo(shardstate.LocateHistory(directory, uint16(id)), state.GetCatalog()),
 						spills[id].CopyTo(shardstate.LocateSpills(directory, uint16(id)), state.Ledger.ListSpills()))
+					if err == nil {
+						err = indexSpills(index, directory, uint16(id), state.Ledger)
+					}
 				}
 			}
-			if err != nil {
+			if err = errors.Join(err, index.Close()); err != nil {
 				return err
 			}
 			return moveContent(staging, directory)
@@ -95,6 +101,20 @@ func FormatRestored(cluster *config.Cluster, restore config.Restore, shards []*h
 		if directory := cluster.DataDirectory(founder.ID); err == nil {
 			err = errors.Join(os.Remove(filepath.Join(directory, config.RestoreStagingName)), durable.SyncDirectory(directory))
 		}
+	}
+	return err
+}
+
+// spillsPerBatch bounds the memory of indexSpills.
+const spillsPerBatch = 96
+
+// indexSpills adds the spills of shard in dataDirectory to index. After a restore no
+// broker has an index, so all deposits would be refused until one has built it.
+func indexSpills(index *references.Index, dataDirectory string, shard uint16, state *ledger.Shard) (err error) {
+	spills := references.NewSpillSet(shard, state)
+	spills.Store, spills.Index = shardstate.LocateSpills(dataDirectory, shard), index
+	for backlog := 1; backlog > 0 && err == nil; {
+		backlog, err = spills.UpdateIndex(spillsPerBatch)
 	}
 	return err
 }

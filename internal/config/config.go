@@ -38,6 +38,8 @@ type Cluster struct {
 	ID           string `toml:"id"`
 	ShardCount   uint16 `toml:"shard_count"`
 	ReplicaCount int    `toml:"replica_count"`
+	// OverrideGeneration is the highest generation that `broker override` has requested or started.
+	OverrideGeneration uint16 `toml:"override_generation,omitzero"`
 
 	Restore     Restore         `toml:"restore,omitempty"`
 	Payments    Payments        `toml:"payments"`

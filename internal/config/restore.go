@@ -48,6 +48,19 @@ func (r Restore) validate() error {
 	return nil
 }
 
+// GetLastGeneration returns the highest generation that the operator's commands have started.
+// The disks and the archive that survive a failure may not know it.
+func (c *Cluster) GetLastGeneration() uint16 { return max(c.Restore.Generation, c.OverrideGeneration) }
+
+// RecordOverride raises OverrideGeneration to generation, and saves any change.
+func (c *Cluster) RecordOverride(generation uint16) error {
+	if generation <= c.OverrideGeneration {
+		return nil
+	}
+	c.OverrideGeneration = generation
+	return c.Save()
+}
+
 // CheckRestoreFinished returns an error if a restore has started, and not finished, the disk in dataDirectory.
 func CheckRestoreFinished(dataDirectory string) error {
 	if _, err := os.Stat(filepath.Join(dataDirectory, RestoreStagingName)); errors.Is(err, fs.ErrNotExist) {

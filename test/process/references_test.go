@@ -60,6 +60,7 @@ func TestReferencesOfTheReleaseDeduplicateFromDisk(t *testing.T) {
 	h.applyToBrokers(h.Kill)
 	h.applyToBrokers(h.WipeDisk)
 	h.requireOutput("restore", true, "Restored")
+	testutil.RequireEqual(t, "presence of an index before the first start", len(h.listPaths("data/broker-1/references/index/*.sst")) > 0, true)
 	h.applyToBrokers(func(broker config.Identity) error { return h.RestartWith(broker, current) })
 	requireNoSecondCredit()
 	h.requireBalancedAudit()

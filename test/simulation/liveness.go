@@ -252,7 +252,7 @@ func (s *simulation) checkOverride() {
 	}
 	r.batch.Append(&op.StartGeneration{Generation: 1})
 	p.step(func() {
-		if err := p.core.Override(group, p.finishEntry(r), func(error) {}); err != nil {
+		if err := p.core.Override(group, [][]byte{p.finishEntry(r)}, func(error) {}); err != nil {
 			s.failf("override of group %d on node %d failed: %v", group, p.id, err)
 		}
 	})

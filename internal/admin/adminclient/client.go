@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	cryptorand "crypto/rand"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -63,6 +64,7 @@ type Client struct {
 
 	addresses []string
 	getToken  func() (string, error)
+	probeTLS  *tls.Config
 	http      *http.Client
 	// preferred is the index of the address that answered last.
 	preferred    atomic.Int64
@@ -82,7 +84,7 @@ func New(cluster *config.Cluster, token string) (*Client, error) {
 			return nil, err
 		}
 	}
-	client := &Client{RetryTimeout: DefaultRetryTimeout, getToken: getToken, http: &http.Client{
+	client := &Client{RetryTimeout: DefaultRetryTimeout, probeTLS: tlsConfig, getToken: getToken, http: &http.Client{
 		Transport: &http.Transport{
 			TLSClientConfig: tlsConfig, TLSHandshakeTimeout: connectTimeout,
 			DialContext: dialBroker,
@@ -317,6 +319,7 @@ func (c *Client) send(ctx context.Context, method, target, callID string, body [
 	if err != nil {
 		return false, protocol.Errorf(protocol.CodeInvalidArgument, "%v", err)
 	}
+	go c.watchBroker(ctx, request.URL.Host, cancel)
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set(admin.HeaderCallID, callID)
 	response, err := c.http.Do(request)

@@ -104,7 +104,7 @@ func (c *Service) OverrideShard(ctx context.Context, override admin.Override) (*
 	if newest == math.MaxUint16 {
 		return nil, protocol.Errorf(protocol.CodeOverflow, "shard %d has reached generation %d", override.Shard, newest)
 	}
-	start := generationStart{Shard: override.Shard, Generation: newest + 1}
+	start := generationStart{Shard: override.Shard, Generation: max(newest+1, override.MinGeneration)}
 	if failure := changeOnBroker(ctx, c, override.Broker, overrideMethod, start); failure != nil {
 		return nil, failure
 	}
@@ -126,7 +126,11 @@ var (
 	overrideMethod = defineChangeMethod("Override", func(ctx context.Context, c *Service, start generationStart) error {
 		batch := ledger.NewBatch(c.Cluster.ShardCount)
 		batch.Append(&op.StartGeneration{Generation: start.Generation})
-		return c.Node.Override(ctx, replica.GroupID(start.Shard), batch.Finish(c.Clock.Now(), ledger.DefaultTariff()))
+		// The loss is dated by the entry before the new generation. A deposed leader's log can end in
+		// entries that are later than the lost writes, so an empty one repeats the last committed time.
+		committed := c.Shards[start.Shard].Ledger.Snapshot()
+		defer committed.Release()
+		return c.Node.Override(ctx, replica.GroupID(start.Shard), shardstate.BuildCheckpointEntry(committed.Time()), batch.Finish(c.Clock.Now(), ledger.DefaultTariff()))
 	})
 )
 

@@ -40,6 +40,16 @@ type CheckpointStore struct {
 	mutex          sync.Mutex
 	computingCount int
 	completed      []Checkpoint
+	// resetCount tells a checkpoint that was being computed at a reset from later ones.
+	resetCount int
+}
+
+// reset discards all checkpoints. After an override, another entry can have the index of one.
+func (s *CheckpointStore) reset() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.completed = nil
+	s.resetCount++
 }
 
 // capture computes the checkpoint of state in the background. It skips the
@@ -51,7 +61,7 @@ func (s *CheckpointStore) capture(index uint64, state *history.Recorder, include
 		return
 	}
 	s.computingCount++
-	snapshot := state.Snapshot()
+	snapshot, resetCount := state.Snapshot(), s.resetCount
 	go func() {
 		checkpoint := Checkpoint{Index: index, Hash: snapshot.Hash()}
 		if includeReport {
@@ -60,8 +70,9 @@ func (s *CheckpointStore) capture(index uint64, state *history.Recorder, include
 		snapshot.Release()
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.computingCount--
-		s.completed = append(s.completed[max(0, len(s.completed)+1-maxCheckpoints):], checkpoint)
+		if s.computingCount--; resetCount == s.resetCount {
+			s.completed = append(s.completed[max(0, len(s.completed)+1-maxCheckpoints):], checkpoint)
+		}
 	}()
 }
 

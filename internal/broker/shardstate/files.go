@@ -14,7 +14,7 @@ import (
 // OpenAll returns an empty copy of each shard of cluster, with its files under dataDirectory.
 func OpenAll(cluster *config.Cluster, dataDirectory string, logger *slog.Logger) (shards []*Shard, err error) {
 	maxSpoolSize := int64(cluster.Broker.FeedRetentionMiB) << 20 / int64(cluster.ShardCount)
-	index := references.NewIndex(filepath.Join(dataDirectory, "references", "index"), logger)
+	index := NewIndex(dataDirectory, logger)
 	for id := range cluster.ShardCount {
 		s := New(id, cluster.ShardCount)
 		s.History.Store, s.References.Store, s.References.Index = LocateHistory(dataDirectory, id), LocateSpills(dataDirectory, id), index
@@ -24,6 +24,11 @@ func OpenAll(cluster *config.Cluster, dataDirectory string, logger *slog.Logger)
 		shards = append(shards, s)
 	}
 	return shards, nil
+}
+
+// NewIndex returns the index of the spilled references of all shards.
+func NewIndex(dataDirectory string, logger *slog.Logger) *references.Index {
+	return references.NewIndex(filepath.Join(dataDirectory, "references", "index"), logger)
 }
 
 func formatShardName(id uint16) string { return fmt.Sprintf("shard-%04d", id) }

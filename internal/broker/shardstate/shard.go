@@ -87,11 +87,13 @@ func (s *Shard) Snapshot() io.WriterTo { return singleUseSnapshot{s.History.Snap
 // Restore implements replica.StateMachine.
 func (s *Shard) Restore(snapshot io.Reader) error {
 	defer s.UpdateMissingFiles(nil)
+	s.Checkpoints.reset()
 	return s.History.Restore(snapshot)
 }
 
 // Reset implements replica.StateMachine.
 func (s *Shard) Reset() {
+	s.Checkpoints.reset()
 	s.History.Reset()
 	s.UpdateMissingFiles(nil)
 }

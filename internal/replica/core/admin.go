@@ -59,17 +59,19 @@ func (c *Core) proposeMembers(members []Member, done func(error)) error {
 }
 
 // Override makes the local replica the only voter of a group that has no
-// leader, in a new epoch. Its whole log commits, followed by firstEntry. Entries
+// leader, in a new epoch. Its whole log commits, followed by firstEntries. Entries
 // that only other replicas hold are lost, acknowledged or not, and those
 // replicas are rebuilt. done is called once the override is durable, unless
 // Override returns an error.
-func (c *Core) Override(group GroupID, firstEntry []byte, done func(error)) error {
+func (c *Core) Override(group GroupID, firstEntries [][]byte, done func(error)) error {
 	g, err := c.getGroup(group)
 	if err != nil {
 		return err
 	}
-	if err := validateEntry(firstEntry); err != nil {
-		return err
+	for _, data := range firstEntries {
+		if err := validateEntry(data); err != nil {
+			return err
+		}
 	}
 	r := g.replica
 	if r == nil || !r.applier.loaded || r.state.LastIndex == 0 && g.membership.findReplica(c.config.ID).Learner {
@@ -79,10 +81,14 @@ func (c *Core) Override(group GroupID, firstEntry []byte, done func(error)) erro
 		return fmt.Errorf("group %d has a leader and needs no override", group)
 	}
 	state := r.state
-	state.Term, state.Vote, state.LastIndex = state.Term+1, 0, state.LastIndex+1
+	state.Term, state.Vote = state.Term+1, 0
 	state.Recovering, state.Floor = false, Position{}
-	entry := &pb.Entry{Term: new(state.Term), Index: new(state.LastIndex), Data: firstEntry}
-	entries := append(r.log.getEntries(state.Snapshot.Index, r.state.LastIndex), entry)
+	var added []*pb.Entry
+	for _, data := range firstEntries {
+		state.LastIndex++
+		added = append(added, &pb.Entry{Term: new(state.Term), Index: new(state.LastIndex), Data: data})
+	}
+	entries := append(r.log.getEntries(state.Snapshot.Index, r.state.LastIndex), added...)
 
 	next := g.membership
 	// The node ID orders overrides that were made on two nodes independently.
@@ -92,7 +98,7 @@ func (c *Core) Override(group GroupID, firstEntry []byte, done func(error)) erro
 	g.closeReplica()
 	g.setMembership(next)
 	g.startReplica(state, entries)
-	g.persist([]*pb.Entry{entry})
+	g.persist(added)
 	// Peers delete their replicas when they learn the new epoch, so it stays
 	// private until this node can no longer forget it.
 	c.unsyncedOverrideCount++

@@ -1,0 +1,115 @@
+package process_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/load/cluster"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+func startOneShard(t *testing.T) *harness {
+	return startClusterWith(t, cluster.Options{GatewayCount: gatewayCount, Configure: func(settings *config.Cluster) {
+		settings.ShardCount = 1
+		settings.Payments.Price, settings.Payments.Fee = price, fee
+	}})
+}
+
+// overrideShards repeats the override until the survivor has noticed that it has no leader, and returns its output.
+func (h *harness) overrideShards(survivor config.Identity) (output string) {
+	h.t.Helper()
+	h.waitUntil("the override succeeds", func() bool {
+		var err error
+		output, err = h.runCommand(fmt.Sprintf("broker override %d --accept-data-loss", survivor.ID))
+		return err == nil
+	})
+	return output
+}
+
+func (h *harness) readLastCursor() string {
+	h.t.Helper()
+	cursors := regexp.MustCompile(`"cursor":"([^"]+)"`).FindAllStringSubmatch(testutil.Must(h.runCommand("events --shard 0")), -1)
+	return cursors[len(cursors)-1][1]
+}
+
+// The second override is from a disk that has never seen the first.
+func TestTwoOverridesShareNoGeneration(t *testing.T) {
+	t.Parallel()
+	h := startOneShard(t)
+	first, second, third := cluster.Broker(1), cluster.Broker(2), cluster.Broker(3)
+	payer, payee := h.connectPair()
+	surviving := h.connectRouter()
+	// The audit returns once every replica has the deposit.
+	h.requireBalancedAudit()
+	h.requireOutput("backup", true, "Archived")
+	testutil.RequireNoError(t, errors.Join(h.Kill(second), h.Kill(third), h.WipeDisk(third)))
+	h.overrideShards(first)
+	for _, newPrice := range []uint32{110, 120, 130} {
+		h.changePrice(surviving, newPrice)
+	}
+	lost := h.openChain(payer, payee, 1000)
+	h.requireOutput("backup", true, "Archived")
+	cursor := h.readLastCursor()
+
+	testutil.RequireNoError(t, errors.Join(h.Kill(first), h.WipeDisk(first), h.Restart(second)))
+	h.overrideShards(second)
+	testutil.RequireNoError(t, errors.Join(h.Restart(first), h.Restart(third), h.WaitUntilReady(h.ctx, h.ListNodes()...)))
+	funded := h.openChain(payer, payee, 10)
+	testutil.RequireEqual(t, "code of the lost chain", h.redeemUntilFinal(payee, lost.buildRedeem(1000, true)).Code, protocol.CodeChainLost)
+	testutil.RequireEqual(t, "code of the new chain", h.redeemUntilFinal(payee, funded.buildRedeem(10, true)).Code, protocol.CodeOK)
+	testutil.RequireEqual(t, "payee's cash", h.readBalance(payee).Cash, 10*earning)
+	h.requireBalancedAudit()
+
+	h.changePrice(surviving, 150)
+	h.createAccount(payword.Cash, 4242)
+	h.requireOutput("backup", true, "Archived")
+	h.requireOutput("events --shard 0 --after "+cursor, true, `"amount":4242`)
+	h.requireOutput("audit --offline", true, "Balanced")
+}
+
+func TestOverrideDatesItsLossBeforeTheLostWrites(t *testing.T) {
+	t.Parallel()
+	h := startOneShard(t)
+	payer, _ := h.connectPair()
+	h.startSession(payer)
+	survivor := cluster.Broker(testutil.Must(h.admin.GetStatus(h.ctx)).Shards[0].Leader)
+	others := *h.Config
+	others.Brokers = slices.DeleteFunc(slices.Clone(others.Brokers), func(node config.Node) bool { return node.ID == survivor.ID })
+	testutil.RequireNoError(t, h.Pause(survivor))
+	// The paused leader receives this write, and appends it when it resumes.
+	ctx, cancel := context.WithTimeout(h.ctx, time.Second)
+	defer cancel()
+	_ = payer.Call(ctx, &protocol.StartSession{}, new(protocol.SessionStarted)) // Its outcome does not matter.
+	lostAt := time.Now()
+	results := testutil.Must(testutil.Must(adminclient.New(&others, "")).Deposit(h.ctx, []admin.Deposit{{Account: "alice", Amount: 1, Class: payword.Cash, Reference: "lost"}}))
+	testutil.RequireNoError(t, results[0].Err())
+	for _, node := range others.Brokers {
+		testutil.RequireNoError(t, h.Kill(cluster.Broker(node.ID)))
+	}
+	testutil.RequireNoError(t, h.Resume(survivor))
+
+	_, text, _ := strings.Cut(h.overrideShards(survivor), "Writes after ")
+	// A survivor that is still applying its log leaves the time to the audit.
+	h.waitUntil("the audit lists the loss", func() bool {
+		audit, err := h.admin.RunAudit(h.ctx)
+		if err != nil || len(audit.Losses) == 0 {
+			return false
+		}
+		if lostAfter := audit.Losses[0].LostAfter; lostAfter.After(lostAt) || lostAt.Sub(lostAfter) > time.Minute ||
+			!strings.HasPrefix(text, lostAfter.Format(time.RFC3339Nano)) && !strings.HasPrefix(text, "the time that") {
+			t.Errorf("the loss is dated %v and printed as %q, expected just before the lost deposit of %v", lostAfter, text, lostAt)
+		}
+		return true
+	})
+}
