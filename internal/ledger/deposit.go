@@ -87,6 +87,21 @@ func (s *Shard) checkRepeat(operation op.Referenced, expected *depositRecord, re
 	return protocol.CodeOK, true
 }
 
+// IsKnownRepeat reports whether request can have no effect because its reference has been used, or charged back.
+// That never changes, so a stale state is enough.
+func (s *Shard) IsKnownRepeat(request *op.Request) bool {
+	key, hasKey := op.FindReferenceKey(request.Operation)
+	if !hasKey || key.Table != op.TableDeposits {
+		return false
+	}
+	s.lockWithScratch()
+	defer s.unlockWithScratch()
+	s.lookup = request.SpillLookup
+	record, found, _ := s.deposits.findRow(s, key)
+	_, isChargeback := request.Operation.(*op.ChargeBack)
+	return found && (!isChargeback || record.flags&flagChargedBack != 0)
+}
+
 // storeRecord stores the record that checkRepeat did not find.
 func (s *Shard) storeRecord(operation op.Referenced, accountIndex uint32, record depositRecord) {
 	record.accountIndex = accountIndex

@@ -36,7 +36,12 @@ func decodeServiceRequest(p *proposal, r *request, c *codec.Codec) (demand, *pro
 }
 
 func proposeServiceRequest(p *proposal, r *request) {
-	p.batch.AppendRequest(&p.operations[r.first])
+	request := &p.operations[r.first]
+	// A repeat has no event for its note, which may have been erased.
+	if len(request.Note) > 0 && p.shard.Ledger.IsKnownRepeat(request) {
+		request.Note = nil
+	}
+	p.batch.AppendRequest(request)
 }
 
 func encodeOutcome(_ *worker, p *proposal, r *request, result *ledger.Result, c *codec.Codec) *protocol.Error {
