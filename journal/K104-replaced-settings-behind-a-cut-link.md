@@ -11,4 +11,4 @@
 **What remains.** A change reaches such a broker after about 3 s. With five or more brokers, a group that is cut off from every broker with the change keeps the old settings for the shards
 that it can serve. It cannot tell that from an outage of shard 0, during which it must serve.
 
-**Test.** `TestBrokerThatCannotReadTheSettingsUsesNoReplacedPrice`.
+**Tests.** `TestBrokerThatCannotReadTheSettingsUsesNoReplacedPrice` and `TestBrokerCutOffFromTheSettingsShardFollowsAChange`.
