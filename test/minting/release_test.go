@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
@@ -65,7 +66,12 @@ func TestMintingOnTheReleaseIsFoundAndEndsWithTheUpgrade(t *testing.T) {
 	expected := map[string]reconcile.Cause{viewerReference: reconcile.NotInFiles, gatewayReference: reconcile.DiffersFromFile}
 	testutil.Must(f.runCommand("backup"))
 	f.requireFindings(expected, files...)
-	f.requireFindings(nil, "--since", "2200-01-01")
+	since := time.Now().Add(time.Second).Format(time.RFC3339)
+	testutil.WaitUntil(t, time.Minute, "the archive reaches "+since+", and has no finding from then on", func() bool {
+		testutil.Must(f.runCommand("backup"))
+		output, err := f.runCommand("reconcile", "--since", since)
+		return err == nil && len(output) == 0
+	})
 
 	// The upgrade from this release needs a full stop of the brokers.
 	brokers := f.ListRole(config.RoleBroker)
