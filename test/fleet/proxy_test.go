@@ -61,7 +61,7 @@ func listProxies() map[string]string {
 	return map[string]string{
 		"caddy terminating":          readCaddyRecipe(),
 		"nginx terminating":          wrapNginxHTTP(readRecipe("nginx.conf")),
-		"nginx encrypting again":     wrapNginxHTTP(strings.Replace(readRecipe("nginx.conf"), "http://chunkpay", "https://chunkpay", 1)),
+		"nginx encrypting again":     wrapNginxHTTP(strings.Replace(readRecipe("nginx.conf"), "http://$chunkpay_host", "https://$chunkpay_host", 1)),
 		"nginx passing":              nginxMain + nginxStream + "server { listen 443; proxy_pass pool; } }",
 		"nginx passing with PROXY":   nginxMain + nginxStream + "server { listen 443; proxy_pass pool; proxy_protocol on; } }",
 		"haproxy passing with PROXY": haproxyDefaults + readRecipe("haproxy.cfg"),
@@ -139,8 +139,10 @@ func TestCaddyLogsNoLoginToken(t *testing.T) {
 	p.startProxy(program, configuration, stopped, stopped)
 	dialer := ws.Dialer{TLSConfig: testutil.Must(p.Config.LoadViewerTLS()), Protocols: protocol.EncodeUpgradeFrame([]byte("login token"))}
 	dialer.TLSConfig.NextProtos = nil
-	if _, _, _, err := dialer.Dial(t.Context(), "wss://"+p.Config.GatewayPool.Address+protocol.ConnectPath); !errors.Is(err, ws.StatusError(http.StatusBadGateway)) {
-		t.Fatalf("Dial returned %v, expected status 502", err)
+	// The status depends on whether the host has already failed its check.
+	_, _, _, err := dialer.Dial(t.Context(), "wss://"+p.Config.GatewayPool.Address+protocol.ConnectPath)
+	if !errors.Is(err, ws.StatusError(http.StatusBadGateway)) && !errors.Is(err, ws.StatusError(http.StatusServiceUnavailable)) {
+		t.Fatalf("Dial returned %v, expected status 502 or 503", err)
 	}
 	var log string
 	testutil.WaitUntil(t, testTimeout, "the access log and the error log have the request", func() bool {
