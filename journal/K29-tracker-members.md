@@ -10,3 +10,4 @@ The memory at those limits was not measured.
 
 Whoever has a gateway's keys can still spend any account's credit, which a tester, which is a model, reproduced on 0.4.0. Brokers take the account of a request from the gateway.
 Passing the login token on would not help, since a gateway sees every token. A fix needs viewers that sign their requests with keys that the issuer certifies, which changes the protocol and every issuer.
+`TestGatewayCannotSpendWithoutALogin` shows it, and is expected to fail.

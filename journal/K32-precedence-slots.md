@@ -9,3 +9,4 @@ Each account now has a bucket of its own, which is dropped when it is full again
 ## What remains
 
 A flood from thousands of addresses still fails new logins. Before a login, such a flood looks like a flash crowd, so no fix is known.
+`TestFloodFromThousandsOfAddressesFailsNoLogin` shows it, and is expected to fail.

@@ -1,0 +1,10 @@
+# K115: a wrong clock at a broker's start made gateways ignore freezes
+
+A tester, which is a model, found it on 0.4.0. All brokers restarted, and the first leader's clock was an hour ahead. A later freeze was acknowledged, but the gateways still enabled peers for the account.
+
+The leader dates each page of frozen accounts, and a gateway ignores a page that is older than the one it has. The first pages were dated before the brokers had agreed on the time, so they hid every page of the next hour.
+
+A gateway now counts a page as no later than its arrival. For a clock that is behind, the leader sends its pages again once the brokers agree on the time.
+Ordering pages by log position would need no clock, but a gateway of 0.4.0 would then ignore the pages of one release during an upgrade.
+
+`TestPageFromAClockThatIsAheadDoesNotHideLaterOnes` fails without the fix, and the tester's script passes on the real programs. The case of a clock that is behind was not run.
