@@ -16,7 +16,8 @@ key, so a worker compares one pointer for each cached key before each batch. A f
 unreadable file would keep a leaked key alive.
 
 `settings --retire-key` deletes the `.pub` in the operator's directory, a bundle omits a `.pub` whose `.key` is deleted, and `join` removes from the
-origin the public keys that its bundle lacks. The origin reads the file for each request.
+origin the public keys that its bundle lacks. The origin reads the file for each request. The first version also deleted the `.pub` of a key that was
+not published yet, so a mistyped ID left the origin without the next signing key. A tester of the fix found that, and only keys below the signing key now lose the file.
 
 Two options were rejected. `join` does not delete private ledger keys, since a bundle from an outdated offline copy would then destroy redeemable chains.
 The origin does not ask the cluster for the published keys, since it has no credential and must serve while the ledger is down.

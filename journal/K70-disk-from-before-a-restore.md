@@ -15,12 +15,15 @@ also has the old configuration: two such hosts form a majority of their own, ser
 - The restore is part of the ALPN name of every connection to a broker. One check thus covers replication, batches, control calls and heartbeats, and a broker of release 0.4
   fails the handshake. A field in the batch hello would have covered only one protocol, and an old broker would have ignored it.
 - A broker accepts a gateway of an earlier restore, since gateways keep running through a restore. A gateway reads the table again each second, and then reaches no old broker.
-- A broker that a broker of a later restore dials writes the file `superseded` and exits. The file keeps systemd's restarts from serving for a moment each time.
+- A broker that enough brokers of a later restore to serve a shard have dialed writes the file `superseded` and exits. The file keeps systemd's restarts from serving for a moment each time.
 - `join` refuses to ignore a restored disk in favour of an older one.
+
+The first version obeyed any one broker of a later restore. A tester of the fix abandoned a restore while one host was down, and that host stopped every broker when it booted. A broker now also
+ignores a restore whose generation its configuration records. `TestOnlyAServingLaterRestoreStopsABroker` covers both.
 
 Without the table, all identities are as before, so clusters that earlier releases restored keep working. Their old disks are not recognized until the next restore.
 
-What remains: a majority of old disks can serve billing, and gateways without the new file, between its first boot and the first dial of a restored broker.
+What remains: a majority of old disks can serve billing, and gateways without the new file, between its first boot and the first dials of the restored brokers.
 
 The cost is that a restore always rewrites `chunkpay.toml`, which release 0.4 then refuses.
 

@@ -12,6 +12,10 @@ A generation in the cursor was the first plan, but two restores can share one. T
 
 The same mistake was in the `gap` event, which was printed with its items before the backup had fetched their files. It now waits for the catalog's `fetched` position.
 
+A tester of the fix found two more cases. A cursor before the start of its timeline was accepted, since the replay never met it. And after an abandoned restore, the gap omitted the deposits that only the
+earlier disks had, because the search for the last shared entry looked for a new generation in the later history alone. `TestCursorBeforeTheStartOfItsTimelineIsRefused` and
+`TestEventsHaveTheDepositsOfDisksThatReturnAfterARestore` show them.
+
 ## Tests
 
 `TestCursorOfADiscardedHistoryIsRefused`, `TestEventsWaitForTheirReferences` and `TestPaymentsStateWhatTheRetentionHasDeleted`. The testers' three scripts pass.

@@ -54,11 +54,13 @@ func newSettingsCommand() *cobra.Command {
 	return configureAdminCommand(command, func(client *adminclient.Client, _ []string) (err error) {
 		maps.DeleteFunc(changes, func(name string, _ func(*admin.Settings)) bool { return !flags.Changed(name) })
 		var applyChanges func(*admin.Settings)
+		var signingKey uint16
 		if len(changes) > 0 {
 			applyChanges = func(s *admin.Settings) {
 				for _, change := range changes {
 					change(s)
 				}
+				signingKey = s.KeyID
 			}
 		}
 		var settings *admin.Settings
@@ -72,7 +74,8 @@ func newSettingsCommand() *cobra.Command {
 		default:
 			settings, err = client.UpdateSettings(command.Context(), applyChanges)
 		}
-		if err == nil && flags.Changed("retire-key") {
+		// A later key has signed nothing, and a rotation may still need its file.
+		if err == nil && flags.Changed("retire-key") && *retiredKey < signingKey {
 			err = removeOriginKey(command, *retiredKey)
 		}
 		if err != nil || flags.Changed("rollout") {

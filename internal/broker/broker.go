@@ -89,9 +89,10 @@ type broker struct {
 	settings *settings.Store
 
 	dataDirectory string
-	// superseded receives the reason to stop, once a broker of a later restore has dialed.
+	// superseded receives the reason to stop, once the brokers of a later restore have dialed.
 	superseded    chan error
 	supersedeOnce sync.Once
+	witnesses     restoreWitnesses
 	refusalLog    rate.Sometimes
 }
 

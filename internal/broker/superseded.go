@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/durable"
@@ -36,8 +37,8 @@ func checkDisk(directory string) error {
 }
 
 func describeSupersededDisk(directory, laterRestore string) error {
-	return fmt.Errorf("the cluster has been restored (restore %s), and %s is from before that. Move the directory away and send this host its bundle; "+
-		"the broker then rebuilds its replicas. Only if that restore has been abandoned, delete %s", laterRestore, directory, filepath.Join(directory, supersededName))
+	return fmt.Errorf("the cluster has been restored (restore %s), and %s is from before that. If the restore has been abandoned, stop its brokers and delete %s. "+
+		"Otherwise move the directory away and send this host its bundle; the broker then rebuilds its replicas", laterRestore, directory, filepath.Join(directory, supersededName))
 }
 
 // explainMismatch adds the remedy to the error of a disk that another restore may have created.
@@ -49,10 +50,35 @@ func explainMismatch(cluster *config.Cluster, err error) error {
 		"If that restore has been abandoned, or is not the latest, correct the table [restore]", err, config.FileName, cluster.Restore)
 }
 
-// handleOtherRestore stops this broker if refusal names a broker of a later restore.
+// restoreWitnesses collects the brokers of later restores that have dialed this one.
+type restoreWitnesses struct {
+	mutex     sync.Mutex
+	byRestore map[config.Restore]map[uint16]bool
+}
+
+// addWitness returns the number of brokers of restore, or 0 if id was known.
+func (w *restoreWitnesses) addWitness(restore config.Restore, id uint16) int {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.byRestore == nil {
+		w.byRestore = map[config.Restore]map[uint16]bool{}
+	}
+	if w.byRestore[restore] == nil {
+		w.byRestore[restore] = map[uint16]bool{}
+	}
+	if w.byRestore[restore][id] {
+		return 0
+	}
+	w.byRestore[restore][id] = true
+	return len(w.byRestore[restore])
+}
+
+// handleOtherRestore stops this broker once enough brokers of a later restore to serve a shard have dialed.
+// Fewer, or those of a generation that the configuration records, may be left from an abandoned restore.
 func (b *broker) handleOtherRestore(refusal *mtls.OtherRestoreError) {
-	if refusal.Peer.Role != config.RoleBroker || refusal.PeerRestore.Generation <= refusal.OwnRestore.Generation {
-		b.refusalLog.Do(func() { b.logger.Warn("connection refused", "error", refusal) })
+	b.refusalLog.Do(func() { b.logger.Warn("connection refused", "error", refusal) })
+	if refusal.Peer.Role != config.RoleBroker || refusal.PeerRestore.Generation <= b.cluster.GetLastGeneration() ||
+		b.witnesses.addWitness(refusal.PeerRestore, refusal.Peer.ID) <= b.cluster.ReplicaCount/2 {
 		return
 	}
 	b.supersedeOnce.Do(func() {

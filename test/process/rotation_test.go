@@ -95,7 +95,10 @@ func TestLeakedLedgerKeyCreditsNothingAfterItsDeletion(t *testing.T) {
 	payer, payee := h.connectPair()
 	leaked := payword.NewAuthenticator(testutil.Must(h.Config.LoadLedgerKeys())[0].MACKey)
 	old := h.openChain(payer, payee, 100)
+	testutil.RequireNoError(t, h.Config.CreateLedgerKey(2))
+	h.requireOutput("settings --retire-key 2", true, "1 of [1]")
 	h.requireOutput("rotate-key --delay 0s", true, "Key 2 signs")
+	testutil.Must(h.Config.LoadLedgerPublicKey(2))
 	h.requireOutput("settings --retire-key 1 --force", true, "2 of [2]")
 	if _, err := h.Config.LoadLedgerPublicKey(1); err == nil {
 		t.Error("the origin still has the public part of the retired key")

@@ -26,7 +26,6 @@ func TestOnlyAReplacedKeyChangesItsPointer(t *testing.T) {
 	keys := testutil.Must(loadKeyring(cluster))
 	first, second := keys.FindKey(1), keys.FindKey(2)
 	testutil.RequireNoError(t, os.Remove(cluster.ResolvePath("keys/ledger-2.key")))
-	testutil.RequireNoError(t, cluster.RemoveLedgerPublicKey(2))
 	testutil.RequireNoError(t, cluster.CreateLedgerKey(2))
 	testutil.RequireNoError(t, keys.Reload())
 	testutil.RequireEqual(t, "identity of the unchanged key", keys.FindKey(1) == first, true)

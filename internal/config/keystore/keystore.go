@@ -86,6 +86,10 @@ func (s Store) LoadLedgerKeys() ([]LedgerKey, error) {
 func (s Store) CreateLedgerKey(id uint16) error {
 	name := formatLedgerKeyName(id)
 	secret, err := s.KeyFiles().CreateSecret(name, ed25519.SeedSize+secretSize)
+	if err == nil {
+		// A deleted key with this ID may have left its public part.
+		err = s.RemoveLedgerPublicKey(id)
+	}
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // Cursor orders the states of one shard in an archive.
@@ -58,13 +59,17 @@ func (c *EventCursor) UnmarshalText(text []byte) error {
 // ErrForeignCursor reports a cursor from entries that the archive has never had.
 var ErrForeignCursor = errors.New("the cursor is from another copy of the archive, and a restore has discarded its entry")
 
-// checkCursor refuses a cursor beyond the end of a timeline that has ended, or in a timeline that does not exist.
+// checkCursor refuses a cursor outside its timeline, or in a timeline that does not exist.
 func (s *shardArchive) checkCursor(cursor Cursor) error {
 	last := s.timelines[len(s.timelines)-1]
 	for _, t := range s.timelines {
 		if t.number == cursor.Timeline && t != last && cursor.EntryCount > t.end.EntryCount {
 			return describeForeignCursor(Cursor{t.number, t.end.EntryCount})
 		}
+	}
+	first := slices.IndexFunc(s.snapshots, func(file snapshotFile) bool { return file.timeline.number == cursor.Timeline })
+	if cursor.Timeline > 0 && first >= 0 && s.snapshots[first].getCursor().isAfter(cursor) && !s.retainedFrom.isAfter(cursor) {
+		return describeForeignCursor(s.findPrecedingEnd(cursor.Timeline))
 	}
 	if cursor.Timeline > last.number {
 		return describeForeignCursor(Cursor{last.number, last.end.EntryCount})

@@ -198,7 +198,7 @@ func (r *eventReader) emitGap(before, after *ledger.Snapshot) {
 	closed := r.recorder.GetCatalog().Closed
 	startCount := r.after.EntryCount
 	if !r.after.isAfter(r.cursorBeforeGap) {
-		startCount = min(before.Position().EntryCount, countSharedEntries(r.closedBeforeGap, closed))
+		startCount = min(before.Position().EntryCount, countSharedEntries(r.closedBeforeGap, closed), countEntriesBeforeAbandonment(r.closedBeforeGap, append(slices.Clip(closed), open)))
 	}
 	// The archive deletes the segments that a later restore has discarded.
 	listed, endCount := r.archive.getCatalog().listSegments(), r.cursor.EntryCount
@@ -235,6 +235,13 @@ func countSharedEntries(earlier, later []history.Segment) uint64 {
 		}
 	}
 	return math.MaxUint64
+}
+
+// countEntriesBeforeAbandonment is countSharedEntries for a generation that earlier has started and later, which is not empty, never had.
+func countEntriesBeforeAbandonment(earlier, later []history.Segment) uint64 {
+	return countSharedEntries(later, slices.DeleteFunc(slices.Clone(earlier), func(segment history.Segment) bool {
+		return segment.End.EntryCount <= later[0].Start.EntryCount
+	}))
 }
 
 // findLastItemEntry returns the count of the last entry of segment that can have

@@ -135,3 +135,50 @@ func TestEventsWaitForTheirReferences(t *testing.T) {
 		})
 	}
 }
+
+func TestCursorBeforeTheStartOfItsTimelineIsRefused(t *testing.T) {
+	c, directory := newTestCluster(t, 1), t.TempDir()
+	c.runSteps(100)
+	c.backUp(directory)
+	older := copyArchive(t, directory)
+	c.runSteps(50)
+	c.dropRecords()
+	c.backUp(directory)
+	events := testutil.Must(c.listEvents(directory, EventCursor{}))
+	c.restore(older, RestoreOptions{})
+	c.runSteps(300)
+	c.backUp(older)
+	if _, err := c.listEvents(older, events[len(events)-1].Cursor); !errors.Is(err, ErrForeignCursor) {
+		t.Errorf("the cursor of the lost archive yields %v, expected %v", err, ErrForeignCursor)
+	}
+}
+
+func TestEventsHaveTheDepositsOfDisksThatReturnAfterARestore(t *testing.T) {
+	c, directory := newTestCluster(t, 1), t.TempDir()
+	c.upgradeShards()
+	deposit := func(first, count byte) {
+		for number := range count {
+			c.applyBatch(0, func(b *ledger.Batch) {
+				b.Append(&op.Deposit{Account: testPayer, Reference: ledger.Reference{first + number}, Amount: int64(first), Class: payword.Cash})
+			})
+		}
+	}
+	deposit(1, 1)
+	c.backUp(directory)
+	deposit(10, 5)
+	earlierKeepers, earlierShards := c.keepers, c.shards
+	c.restore(directory, RestoreOptions{})
+	deposit(100, 20)
+	c.backUp(directory)
+
+	c.keepers, c.shards, c.restoreID = earlierKeepers, earlierShards, ""
+	c.dropRecords()
+	c.backUp(directory)
+	counts := map[int64]int{}
+	for _, event := range testutil.Must(c.listEvents(directory, EventCursor{})) {
+		counts[event.Amount]++
+	}
+	if counts[1] != 1 || counts[10] != 5 {
+		t.Errorf("the events have the counts %v by amount, expected 1 of the archived deposit and 5 of those that only the earlier disks had", counts)
+	}
+}
