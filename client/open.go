@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -133,6 +134,12 @@ func (o *opener) buildChainRequests(orders []chainOrder, now time.Time) []protoc
 		length, idealLength := o.chooseChainLength(payer, now)
 		if !payer.hasProvenPayee() {
 			length = max(o.limitUnprovenChain(payer, length, orderedTokens), min(length, minChainLength))
+		}
+		// The payee sees the length, and each limit is a share of the balance.
+		if length < idealLength {
+			length = 1 << (bits.Len(uint(length)) - 1)
+		}
+		if !payer.hasProvenPayee() {
 			orderedTokens += length
 		}
 		specs = append(specs, payword.ChainSpec{Salt: payword.DeriveSalt(o.session, o.sequence, uint8(index)), Length: uint16(length)})

@@ -74,7 +74,7 @@ func TestPairSurvivesAnOutageAtAnyTime(t *testing.T) {
 }
 
 func TestChainLengthIsAShareOfTheBalance(t *testing.T) {
-	for availableTokens, expectedLength := range map[int64]uint16{100_000: 256, 1600: 100, 48: minChainLength, 3: 3} {
+	for availableTokens, expectedLength := range map[int64]uint16{100_000: 256, 1600: 64, 1024: 64, 1023: 32, 48: minChainLength, 3: 3} {
 		runSimulated(t, func(t *testing.T, f *fixture) {
 			f.Balances[deriveAccount("downloader")] = &Balance{Allowance: availableTokens * testPrice, Cash: testFunds}
 			downloader := f.startClient("downloader")

@@ -92,3 +92,17 @@ func TestCloseLeavesADeadHostDespiteTheBackoff(t *testing.T) {
 		testutil.RequireNoError(t, uploader.Close(ctx))
 	})
 }
+
+// A balancer without health checks passes the speculative dial to the hung gateway again.
+func TestBalancerKeepsAClientOnItsHungGateway(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		pool := &faultyPool{service: f.fakeService}
+		client := f.startClient("alice", func(config *Config) { config.Directory, config.Dialer = StaticGateways(balancerAddress), pool })
+		pool.dialCount.Add(1) // Another client has taken the turn of the working gateway.
+		pool.fault.Store(hostHung)
+		ctx, cancel := context.WithTimeout(t.Context(), 3*failoverTarget)
+		defer cancel()
+		_, err := client.GetBalance(ctx)
+		testutil.ExpectBug(t, "K18", err)
+	})
+}

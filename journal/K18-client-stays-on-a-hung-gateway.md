@@ -14,3 +14,4 @@ The read is still omitted where TCP has measured a queue.
 **Cost.** One small request after a late reply. A first login that takes over 2 s causes one fetch of the directory, of at most 0.9 s, before its speculative dial.
 
 **Tests.** `TestOneLateReplyDoesNotBlockALaterFailover` and `TestFirstLoginLeavesAHungAddress`.
+`TestBalancerKeepsAClientOnItsHungGateway` is an expected failure for what remains.

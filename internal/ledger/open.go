@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"math/bits"
+
 	"math"
 
 	"github.com/novellastream/chunkpay/internal/ledger/op"
@@ -151,6 +153,10 @@ func (s *Shard) escrowChain(session *session, row *accountRow, request *op.Chain
 	}
 	payer.available.Promo -= overdue
 	payer.grantChain(&record, request, useCash)
+	// The payee sees the length, from which it could otherwise compute the payer's balance.
+	if record.length > 0 && record.length < request.Length && s.version >= op.Version4 {
+		record.length = 1 << (bits.Len16(record.length) - 1)
+	}
 	payer.available.Promo += overdue
 	if record.length == 0 {
 		if payer.escrow > 0 {

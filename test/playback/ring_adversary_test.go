@@ -139,7 +139,7 @@ func hasCode(err error, code protocol.Code) bool {
 // A gift passes through two accounts and is still promo.
 func testRingCannotLaunderPromo(t *testing.T, f *fixture) {
 	first, second, third := f.startRingMember(t, "first"), f.startRingMember(t, "second"), f.startRingMember(t, "third")
-	const firstTokenCount, secondTokenCount = 900, 90
+	const firstTokenCount, secondTokenCount = 900, 64
 	gift, _ := f.computeValue(ringFunding)
 	_, firstEarning := f.computeValue(firstTokenCount)
 	secondPrice, secondEarning := f.computeValue(secondTokenCount)
