@@ -1,10 +1,12 @@
 package verify
 
 import (
+	"errors"
 	"reflect"
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/workload"
 	"github.com/novellastream/chunkpay/payword"
@@ -215,4 +217,19 @@ func TestUnredeemedAgeCountsEachTokenOfConnectedUploadersOnce(t *testing.T) {
 			t.Errorf("with an outage until %v from now, %d ages were recorded, expected %d", outage, count, expected)
 		}
 	}
+}
+
+func TestRefundIsReportedAfterBothPartiesHaveReturned(t *testing.T) {
+	f := newFixture(workload.Honest)
+	f.closeChain()
+	f.payer.RecordExit(0)
+	f.payee.RecordExit(0)
+	// No gateway cancels a chain of the next sessions, so its escrow must remain.
+	f.terms.Chain.Sequence = 1
+	f.book.RecordOpened(&f.terms)
+	var violation error
+	if f.finish().SetUp.Counters[measure.Unbalanced] == 0 {
+		violation = errors.New("the verifier accepts a refund that nobody has asked for")
+	}
+	testutil.ExpectBug(t, "K9", violation)
 }

@@ -1,0 +1,79 @@
+package docs
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+)
+
+var (
+	knownIssuePattern      = regexp.MustCompile(`(?m)^\| (K\d+) \|`)
+	expectedFailurePattern = regexp.MustCompile(`(?:ExpectBug\(\w+(?:\.\w+)?, "|expected failure, )(K\d+)`)
+)
+
+func readFile(path string) string {
+	return string(testutil.Must(os.ReadFile(filepath.Join("../..", path))))
+}
+
+func TestKnownIssuesAreTheExpectedFailures(t *testing.T) {
+	listed, tested := map[string]bool{}, map[string]bool{}
+	for _, match := range knownIssuePattern.FindAllStringSubmatch(readFile("README.md"), -1) {
+		listed[match[1]] = true
+	}
+	testutil.RequireNoError(t, fs.WalkDir(os.DirFS("../.."), ".", func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() && slices.Contains([]string{".git", "bin", "node_modules"}, entry.Name()) {
+			return fs.SkipDir
+		}
+		if strings.HasSuffix(path, "_test.go") || strings.HasSuffix(path, ".test.js") {
+			for _, match := range expectedFailurePattern.FindAllStringSubmatch(readFile(path), -1) {
+				tested[match[1]] = true
+			}
+		}
+		return err
+	}))
+	if !maps.Equal(listed, tested) {
+		t.Errorf("README.md lists %v, but the expected failures are %v", slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(tested)))
+	}
+}
+
+// findLoosenedLimits returns an error for each path whose file has the text that replaced a stricter one.
+func findLoosenedLimits(textsByPath map[string]string) (err error) {
+	for path, text := range textsByPath {
+		if strings.Contains(readFile(path), text) {
+			err = errors.Join(err, fmt.Errorf("%s has %q", path, text))
+		}
+	}
+	return err
+}
+
+func TestFaultTestsHaveTheirOriginalLimits(t *testing.T) {
+	testutil.ExpectBug(t, "K93", findLoosenedLimits(map[string]string{"test/process/billing_test.go": "slices.Chunk(deposits, 2000)"}))
+}
+
+func TestContinuousIntegrationRunsTheOptionalHistoryTests(t *testing.T) {
+	var violation error
+	for _, name := range []string{"TestCampaign", "TestRestoreOfUnevenArchives"} {
+		if !strings.Contains(readFile(".ci/run"), name) {
+			violation = errors.Join(violation, fmt.Errorf(".ci/run does not run %s", name))
+		}
+	}
+	testutil.ExpectBug(t, "K94", violation)
+}
+
+func TestSpecificationNamesEveryRoleOfTheManual(t *testing.T) {
+	testutil.RequireEqual(t, "the manual has the role backup", strings.Contains(readFile("docs/admin-api.md"), "| `backup` |"), true)
+	var violation error
+	if !regexp.MustCompile(`x-roles: \[.*backup`).MatchString(readFile("docs/openapi/admin.yaml")) {
+		violation = errors.New("no x-roles in docs/openapi/admin.yaml names the role backup")
+	}
+	testutil.ExpectBug(t, "K95", violation)
+}
