@@ -21,4 +21,5 @@
 **A failed attempt.** The first test blocked the links towards the stale broker with the partition proxy, which also holds back the replies to its own calls. It now gives the others a wrong address for it.
 
 **Tests.** `TestBrokerWithAnOldMemberListAnswersAsTheLeaderDoes`, `TestRefusedBrokerChangeHasNoEffect`, `TestCommandsDoNotTrustAnIsolatedBroker` and `TestDialFindsTheBrokerAtEitherAddress`.
-`stale-broker-removes-member.sh`, `refused-broker-change-stores-address.sh`, `drain-not-found-after-add.sh` and `readd-new-address.sh` exit with 0.
+`stale-broker-removes-member.sh`, `refused-broker-change-stores-address.sh`, and `drain-not-found-after-add.sh` exit with 0. So did `readd-new-address.sh` until
+[K132](K132-removed-host-answers-for-its-id.md), which refuses its `broker add`.

@@ -50,6 +50,9 @@ func AddNode(cluster *config.Cluster, role config.Role, node config.Node) error 
 	// A removed node with this ID has left its key, which its host still has, and a certificate for that host.
 	if _, err := cluster.FindNode(identity); err != nil {
 		if _, _, err := loadIssuingAuthority(cluster); err == nil {
+			if err := checkBrokerIDIsUnused(cluster, identity); err != nil {
+				return err
+			}
 			if err := renameKeyPair(cluster, identity.String()); err != nil {
 				return err
 			}
@@ -59,6 +62,15 @@ func AddNode(cluster *config.Cluster, role config.Role, node config.Node) error 
 		return err
 	}
 	return EnsureNodeCertificate(cluster, identity)
+}
+
+// checkBrokerIDIsUnused refuses the ID of a removed broker. Certificates cannot be revoked, so the removed host
+// could return and answer for the new one, with a log that lacks what the new one has acknowledged.
+func checkBrokerIDIsUnused(cluster *config.Cluster, identity config.Identity) error {
+	if _, err := os.Stat(cluster.KeyFiles().ResolvePath(identity.String() + ".crt")); err == nil && identity.Role == config.RoleBroker {
+		return fmt.Errorf("ID %d has belonged to a removed broker, whose host could still answer for it; choose an ID that has never been used", identity.ID)
+	}
+	return nil
 }
 
 // EnsureNodeCertificate issues the certificate of a node, unless it has one.

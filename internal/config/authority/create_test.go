@@ -12,7 +12,7 @@ import (
 )
 
 func TestNodeThatReusesAnIDGetsItsOwnKeyAndCertificate(t *testing.T) {
-	cluster, identity := authoritytest.CreateCluster(t), config.Identity{Role: config.RoleBroker, ID: 9}
+	cluster, identity := authoritytest.CreateCluster(t), config.Identity{Role: config.RoleGateway, ID: 9}
 	addNode := func(host string) string {
 		testutil.RequireNoError(t, authority.AddNode(cluster, identity.Role, config.Node{ID: identity.ID, Address: host + ":7100", AdminAddress: host + ":7101"}))
 		certificate := testutil.Must(cluster.KeyFiles().LoadKeyPair(identity.String())).Leaf
@@ -34,4 +34,18 @@ func TestRenewalKeepsTheCertificateOfAPublicAuthority(t *testing.T) {
 		t.Error("the renewal succeeded, expected a refusal")
 	}
 	testutil.RequireEqual(t, "certificate", string(testutil.Must(os.ReadFile(cluster.ResolvePath(path)))), string(foreign))
+}
+
+func TestIDOfARemovedBrokerIsRefused(t *testing.T) {
+	cluster, identity := authoritytest.CreateCluster(t), config.Identity{Role: config.RoleBroker, ID: 9}
+	addBroker := func(host string) error {
+		return authority.AddNode(cluster, identity.Role, config.Node{ID: identity.ID, Address: host + ":7100", AdminAddress: host + ":7101"})
+	}
+	testutil.RequireNoError(t, addBroker("db1"))
+	testutil.RequireNoError(t, cluster.RemoveNode(identity))
+	for range 2 {
+		if err := addBroker("db2"); err == nil {
+			t.Fatal("the ID was accepted")
+		}
+	}
 }

@@ -9,7 +9,7 @@ import (
 
 // addressSelector chooses between a broker's address in the configuration file and that in the
 // replicated settings. Either may be outdated: the file is read once, and the settings cannot change
-// while no shard serves. The certificate proves that the one that answers is the right broker.
+// while no shard serves. Only one host has the certificate of a broker ID, so either address is safe.
 type addressSelector struct {
 	mutex      sync.Mutex
 	replicated map[uint16]string
