@@ -21,7 +21,7 @@ done
 
 # Arguments: label, then options of `bench ledger`. It sets report.
 run_load() {
-  report=$(taskset -c "1-$(($(nproc) - 1))" "$chunkpay" bench ledger --accounts 300000 --warmup 5s --duration "${seconds}s" "${@:2}")
+  report=$(taskset -c "1-$(($(nproc) - 1))" "$chunkpay" bench ledger --dir "$CHUNKPAY_DIR" --accounts 300000 --warmup 5s --duration "${seconds}s" "${@:2}")
   printf '== %s\n%s\n' "$1" "$report"
   for pid in "${broker_pids[@]}"; do cat "/proc/$pid/status"; done |
     awk '/^VmHWM/ { sum += $2 } END { printf "peak memory of the brokers so far: %d MiB\n", sum / 1024 }'
