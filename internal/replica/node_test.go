@@ -269,6 +269,9 @@ func TestMemberIsAddedDrainedAndRemoved(t *testing.T) {
 	c.writeValues(40)
 	getMetadataLeader := func() *Node { return c.getNode(c.waitForLeader(0)) }
 	for expectedMessage, request := range map[string]func() error{
+		"the members have version": func() error {
+			return getMetadataLeader().SetMemberAtVersion(t.Context(), Member{ID: 1}, getMetadataLeader().Status().MembersVersion+1000)
+		},
 		"cannot hold 3 replicas": func() error { return getMetadataLeader().SetMember(t.Context(), Member{ID: 1, Draining: true}) },
 		"drain it first":         func() error { return getMetadataLeader().RemoveMember(t.Context(), 1) },
 	} {

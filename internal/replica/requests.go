@@ -96,7 +96,17 @@ func (n *Node) IsCatchingUp() bool {
 // SetMember adds member to the cluster, or replaces the member with its ID.
 // Replicas then move unaided. It works on the leader of group 0.
 func (n *Node) SetMember(ctx context.Context, member Member) error {
-	return n.submitAndWait(ctx, func(done func(error)) error { return n.core.SetMember(member, done) })
+	return n.SetMemberAtVersion(ctx, member, 0)
+}
+
+// SetMemberAtVersion is SetMember, but returns ErrOverloaded if expectedVersion is neither 0 nor the leader's Status.MembersVersion.
+func (n *Node) SetMemberAtVersion(ctx context.Context, member Member, expectedVersion uint64) error {
+	return n.submitAndWait(ctx, func(done func(error)) error {
+		if err := n.core.CheckMembersVersion(expectedVersion); err != nil {
+			return err
+		}
+		return n.core.SetMember(member, done)
+	})
 }
 
 // RemoveMember removes a node that hosts no replica. It works on the leader of group 0.

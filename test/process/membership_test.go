@@ -1,16 +1,21 @@
 package process_test
 
 import (
+	"bufio"
 	"errors"
+	"fmt"
+	"net/http"
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/load/cluster"
+	"github.com/novellastream/chunkpay/internal/rpc/mtls"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -101,4 +106,25 @@ func TestCommandsDoNotTrustAnIsolatedBroker(t *testing.T) {
 	testutil.RequireEqual(t, "admin address of the worst view", views[len(views)-1].AdminAddress, h.Config.Brokers[2].AdminAddress)
 	_, err := h.admin.OverrideShard(h.ctx, admin.Override{Shard: 0, Broker: 3, AcceptDataLoss: true})
 	requireCode(t, err, protocol.CodeConflict)
+}
+
+func TestBrokerChangeThatWasDelayedAfterItsStartUndoesNoLaterOne(t *testing.T) {
+	t.Parallel()
+	h := startClusterWith(t, cluster.Options{BrokerCount: 4, GatewayCount: 1, Configure: func(settings *config.Cluster) { settings.ShardCount = 1 }})
+	status := testutil.Must(h.admin.GetStatus(h.ctx))
+	leaderID := status.Shards[0].Leader
+	hungID := status.Brokers[slices.IndexFunc(status.Brokers, func(broker admin.BrokerStatus) bool { return broker.ReplicaCount == 0 })].ID
+	delayedID := status.Brokers[slices.IndexFunc(status.Brokers, func(broker admin.BrokerStatus) bool { return broker.ID != leaderID && broker.ID != hungID })].ID
+	path, delayed, current := fmt.Sprint(admin.PathBrokers, hungID), h.connectAdmin(int(delayedID-1)), h.connectAdmin(int(leaderID-1))
+
+	// The first attempt waits for the hung broker's description, and its own broker is paused meanwhile.
+	testutil.RequireNoError(t, h.Pause(cluster.Broker(hungID)))
+	delayed.sendRequest(http.MethodPut, path, "drain", `{"draining": true}`)
+	time.Sleep(mtls.ControlDialTimeout / 2)
+	testutil.RequireNoError(t, errors.Join(h.Pause(cluster.Broker(delayedID)), h.Resume(cluster.Broker(hungID))))
+	testutil.RequireEqual(t, "status of the repeat", current.callUntilFinal(http.MethodPut, path, "drain", `{"draining": true}`), http.StatusOK)
+	testutil.RequireEqual(t, "status of the cancellation", current.callUntilFinal(http.MethodPut, path, "cancel", `{}`), http.StatusOK)
+	testutil.RequireNoError(t, h.Resume(cluster.Broker(delayedID)))
+	testutil.Must(http.ReadResponse(bufio.NewReader(delayed), nil)).Body.Close()
+	testutil.RequireEqual(t, "draining", testutil.Must(testutil.Must(h.admin.GetBestStatus(h.ctx)).FindBroker(hungID)).Draining, false)
 }

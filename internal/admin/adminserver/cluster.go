@@ -60,7 +60,7 @@ func (s *Server) handlePutBroker(request *http.Request, log *writeLog) (any, *pr
 		return nil, failure
 	}
 	log.recordStart("change", change)
-	return struct{}{}, s.changeClusterOnce(request, change, func() *protocol.Error { return s.options.Backend.SetBroker(request.Context(), id, change) })
+	return struct{}{}, s.changeClusterOnce(request, change, s.options.Backend.PrepareBrokerChange(request.Context(), id, &change))
 }
 
 func (s *Server) handleDeleteBroker(request *http.Request, log *writeLog) (any, *protocol.Error) {
@@ -69,7 +69,7 @@ func (s *Server) handleDeleteBroker(request *http.Request, log *writeLog) (any, 
 		return nil, failure
 	}
 	log.recordStart()
-	return struct{}{}, s.changeClusterOnce(request, nil, func() *protocol.Error { return s.options.Backend.RemoveBroker(request.Context(), id) })
+	return struct{}{}, s.changeClusterOnce(request, nil, s.options.Backend.PrepareBrokerChange(request.Context(), id, nil))
 }
 
 func (s *Server) handleDeleteGatewayHost(request *http.Request, log *writeLog) (any, *protocol.Error) {

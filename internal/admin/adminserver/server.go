@@ -50,8 +50,9 @@ type Backend interface {
 	GetSettings(ctx context.Context) (*admin.Settings, *protocol.Error)
 	// ReplaceSettings stores request if request.Revision is the current revision.
 	ReplaceSettings(ctx context.Context, request admin.SettingsRequest) (*admin.Settings, *protocol.Error)
-	SetBroker(ctx context.Context, id uint16, change admin.BrokerChange) *protocol.Error
-	RemoveBroker(ctx context.Context, id uint16) *protocol.Error
+	// PrepareBrokerChange reads the brokers, and returns the function that makes change, or removes the broker if that is nil.
+	// The function sets no member if the members have changed since, so it is safe however long it is delayed.
+	PrepareBrokerChange(ctx context.Context, id uint16, change *admin.BrokerChange) func() *protocol.Error
 	RemoveGatewayHost(ctx context.Context, adminAddress string) *protocol.Error
 	OverrideShard(ctx context.Context, override admin.Override) (*admin.OverrideResult, *protocol.Error)
 }

@@ -63,10 +63,13 @@ func (c *Service) describeMembers(ctx context.Context) (answers []controlAnswer[
 	return answers, members, leaderID
 }
 
-// readMembers returns the leader of shard 0, and the members according to it.
-func (c *Service) readMembers(ctx context.Context) (leaderID uint16, members []replica.Member, _ *protocol.Error) {
-	if _, members, leaderID = c.describeMembers(ctx); leaderID == 0 {
-		return 0, nil, protocol.Errorf(protocol.CodeUnavailable, "broker %d reaches no leader of shard %d, which has the list of members", c.BrokerID, settings.ShardID)
+// readMembers returns the status of the leader of shard 0, which has the members.
+func (c *Service) readMembers(ctx context.Context) (*replica.Status, *protocol.Error) {
+	answers, _, leaderID := c.describeMembers(ctx)
+	for _, answer := range answers {
+		if answer.node.ID == leaderID {
+			return &answer.result.Replicas, nil
+		}
 	}
-	return leaderID, members, nil
+	return nil, protocol.Errorf(protocol.CodeUnavailable, "broker %d reaches no leader of shard %d, which has the list of members", c.BrokerID, settings.ShardID)
 }

@@ -15,55 +15,59 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// SetBroker implements adminserver.Backend. The address enters the settings first, so
-// that every service can reach the broker before it hosts a replica.
-func (c *Service) SetBroker(ctx context.Context, id uint16, change admin.BrokerChange) *protocol.Error {
-	current, failure := c.GetSettings(ctx)
-	if failure != nil {
-		return failure
+// readCluster returns what a change of the brokers is decided on.
+func (c *Service) readCluster(ctx context.Context) (current *admin.Settings, leader *replica.Status, failure *protocol.Error) {
+	if current, failure = c.GetSettings(ctx); failure == nil {
+		leader, failure = c.readMembers(ctx)
 	}
+	return current, leader, failure
+}
+
+// PrepareBrokerChange implements adminserver.Backend.
+func (c *Service) PrepareBrokerChange(ctx context.Context, id uint16, change *admin.BrokerChange) func() *protocol.Error {
+	current, leader, failure := c.readCluster(ctx)
+	if failure == nil && change == nil && findMember(leader.Members, id) != nil {
+		failure = c.waitUntilFilesAreFetched(ctx, id)
+	}
+	return func() *protocol.Error {
+		if failure != nil {
+			return failure
+		} else if change == nil {
+			return c.removeBroker(ctx, id, current, leader)
+		}
+		return c.setBroker(ctx, id, *change, current, leader)
+	}
+}
+
+// setBroker stores the address first, so that every service can reach the broker before it hosts a replica.
+func (c *Service) setBroker(ctx context.Context, id uint16, change admin.BrokerChange, current *admin.Settings, leader *replica.Status) *protocol.Error {
 	others := removeBrokerAddress(current.Brokers, id)
 	address := wire.BrokerAddress{ID: id, Address: change.Address}
 	if change.Address == "" && len(others) == len(current.Brokers) {
 		return protocol.Errorf(protocol.CodeInvalidArgument, "broker %d is not known, so it needs an address", id)
 	}
-	leaderID, members, failure := c.readMembers(ctx)
-	if failure != nil {
-		return failure
-	}
 	member := replica.Member{ID: replica.NodeID(id), Zone: change.Zone, Spare: change.Spare, Draining: change.Draining}
-	if err := replica.CheckMember(members, member, c.Cluster.ReplicaCount); err != nil {
+	if err := replica.CheckMember(leader.Members, member, c.Cluster.ReplicaCount); err != nil {
 		return protocol.Errorf(protocol.CodeConflict, "%v", err)
 	}
+	conditional := memberChange{member, leader.MembersVersion}
 	if change.Address == "" || current.Revision > 0 && slices.Contains(current.Brokers, address) {
-		return changeOnBroker(ctx, c, leaderID, setMemberMethod, member)
+		return changeOnBroker(ctx, c, uint16(leader.Node), setMemberMethod, conditional)
 	}
 	current.Brokers = append(others, address)
 	if _, failure := c.ReplaceSettings(ctx, admin.SettingsRequest{Settings: *current}); failure != nil {
 		return failure
 	}
-	if failure := changeOnBroker(ctx, c, leaderID, setMemberMethod, member); failure != nil {
+	if failure := changeOnBroker(ctx, c, uint16(leader.Node), setMemberMethod, conditional); failure != nil {
 		return protocol.Errorf(protocol.CodeUnknown, "the address of broker %d is stored, but the members may be unchanged: %v", id, failure)
 	}
 	return nil
 }
 
-// RemoveBroker implements adminserver.Backend. The address leaves the settings last, so that
-// every service can reach the broker for as long as it is a member.
-func (c *Service) RemoveBroker(ctx context.Context, id uint16) *protocol.Error {
-	current, failure := c.GetSettings(ctx)
-	if failure != nil {
-		return failure
-	}
-	leaderID, members, failure := c.readMembers(ctx)
-	if failure != nil {
-		return failure
-	}
-	if findMember(members, id) != nil {
-		if failure := c.waitUntilFilesAreFetched(ctx, id); failure != nil {
-			return failure
-		}
-		if failure := changeOnBroker(ctx, c, leaderID, removeMemberMethod, replica.NodeID(id)); failure != nil {
+// removeBroker deletes the address last, so that every service can reach the broker for as long as it is a member.
+func (c *Service) removeBroker(ctx context.Context, id uint16, current *admin.Settings, leader *replica.Status) *protocol.Error {
+	if findMember(leader.Members, id) != nil {
+		if failure := changeOnBroker(ctx, c, uint16(leader.Node), removeMemberMethod, replica.NodeID(id)); failure != nil {
 			return failure
 		}
 	}
@@ -111,13 +115,19 @@ func (c *Service) OverrideShard(ctx context.Context, override admin.Override) (*
 	return &admin.OverrideResult{Generation: start.Generation, LostAfter: c.waitForLoss(ctx, override.Broker, start)}, nil
 }
 
+// memberChange is the argument of setMemberMethod.
+type memberChange struct {
+	replica.Member
+	ExpectedVersion uint64
+}
+
 // generationStart is the argument of overrideMethod.
 type generationStart struct{ Shard, Generation uint16 }
 
 var (
 	// setMemberMethod and removeMemberMethod must be called on the leader of shard 0.
-	setMemberMethod = defineChangeMethod("SetMember", func(ctx context.Context, c *Service, member replica.Member) error {
-		return c.Node.SetMember(ctx, member)
+	setMemberMethod = defineChangeMethod("SetMember", func(ctx context.Context, c *Service, change memberChange) error {
+		return c.Node.SetMemberAtVersion(ctx, change.Member, change.ExpectedVersion)
 	})
 	removeMemberMethod = defineChangeMethod("RemoveMember", func(ctx context.Context, c *Service, id replica.NodeID) error {
 		return c.Node.RemoveMember(ctx, id)

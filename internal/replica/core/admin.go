@@ -13,6 +13,14 @@ func (c *Core) SetMember(member Member, done func(error)) error {
 	return c.proposeMembers(replaceMember(c.members(), member), done)
 }
 
+// CheckMembersVersion fails unless expectedVersion is 0 or the MembersVersion of the node's Status.
+func (c *Core) CheckMembersVersion(expectedVersion uint64) error {
+	if version := c.groups[0].membership.Version; expectedVersion != 0 && version != expectedVersion {
+		return fmt.Errorf("%w: the members have version %d, expected %d", ErrOverloaded, version, expectedVersion)
+	}
+	return nil
+}
+
 // CheckMember returns the reason why SetMember refuses member in a cluster of members, or nil.
 func CheckMember(members []Member, member Member, replicaCount int) error {
 	return validateMembers(replaceMember(members, member), replicaCount)

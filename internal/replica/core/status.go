@@ -34,14 +34,16 @@ type GroupStatus struct {
 
 // Status is one node's view of the cluster.
 type Status struct {
-	Node    NodeID        `json:"node"`
-	Members []Member      `json:"members"`
-	Groups  []GroupStatus `json:"groups"`
+	Node    NodeID   `json:"node"`
+	Members []Member `json:"members"`
+	// MembersVersion increases with each change of Members, and with each move of a replica of group 0.
+	MembersVersion uint64        `json:"members_version,omitempty"`
+	Groups         []GroupStatus `json:"groups"`
 }
 
 // Status returns the node's view of the cluster.
 func (c *Core) Status() Status {
-	status := Status{Node: c.config.ID, Members: slices.Clone(c.members())}
+	status := Status{Node: c.config.ID, Members: slices.Clone(c.members()), MembersVersion: c.groups[0].membership.Version}
 	for _, g := range c.groups {
 		status.Groups = append(status.Groups, g.getStatus())
 	}
