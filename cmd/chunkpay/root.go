@@ -85,7 +85,7 @@ func requireDecimalIntegers(command *cobra.Command) {
 }
 
 // releaseVersion is also that of the npm package and of the Helm chart.
-const releaseVersion = "0.4.0"
+const releaseVersion = "0.5.0"
 
 // readVersion returns releaseVersion with the commit, if the build recorded one.
 func readVersion() string {
