@@ -11,6 +11,8 @@ that was charged with no click.
 `Spender`, as the connection's own has. So the spend is reported as `pending` at once, blocks `spend`, answers `resumeSpend`, and is repeated until it
 has an outcome. No attempt starts while no title could report it, and a `Seeder` never makes one.
 
+A `Seeder` also leaves such a wallet free for one pass, and after each attempt on its tokens, so that a title can take it.
+
 **Cost.** A pending spend of a closed tab is completed on a second connection.
 
 **Tests.** "a payment that a closed tab left ..." in `web/test/wallet.test.js`.

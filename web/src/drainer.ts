@@ -31,6 +31,8 @@ export class WalletDrainer {
   readonly #entries = new Set<Entry>();
   /** The names of the wallets that this page cannot settle. */
   readonly #skippedNames = new Set<string>();
+  /** The names of the wallets with a spend that the previous pass has left free. */
+  readonly #deferredNames = new Set<string>();
   readonly #lifetime = new AbortController();
   /** The latest search for free wallets. It never rejects. */
   #scanning: Promise<void> = Promise.resolve();
@@ -122,6 +124,11 @@ export class WalletDrainer {
     const entry: Entry = { wallet, state: await this.module.inspectWallet(this.host.getSwarm(), wallet) };
     if (this.#lifetime.signal.aborted) return false;
     const { spendObserver } = this.host;
+    // While this holds a wallet, no title can report its spend. So a title gets one pass to take it first.
+    if (entry.state.order && !spendObserver && !this.#deferredNames.delete(wallet.name)) {
+      this.#deferredNames.add(wallet.name);
+      return false;
+    }
     // The spend of an unassigned wallet may be another account's. It is never repeated, so it charges at most once.
     if (entry.state.order && spendObserver && !wallet.isUnassigned) {
       const source = {
@@ -134,9 +141,10 @@ export class WalletDrainer {
       };
       entry.spender = new Spender(source, spendObserver, entry.state.order);
       entry.spender.reportPending();
+      this.start();
     }
     this.#entries.add(entry);
-    await this.#releaseIfSettled(entry);
+    if (!entry.state.hasTokens) await this.#releaseIfSettled(entry);
     return true;
   }
 
@@ -164,10 +172,11 @@ export class WalletDrainer {
 
   async #releaseIfSettled(entry: Entry): Promise<void> {
     const { wallet, state, spender } = entry;
-    if (state.hasTokens || (state.order && spender)) return;
+    const isLeftToTitle = state.order && !this.host.spendObserver;
+    if (!isLeftToTitle && (state.hasTokens || (state.order && spender))) return;
     this.#entries.delete(entry);
     // A wallet that stays is found again, and all that it holds is safe to repeat.
-    if (!state.order || wallet.isUnassigned) await wallet.delete().catch(() => undefined);
+    if (!state.hasTokens && (!state.order || wallet.isUnassigned)) await wallet.delete().catch(() => undefined);
     wallet.unlock();
   }
 

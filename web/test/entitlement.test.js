@@ -121,6 +121,22 @@ describe("a page's entitlement", { skip: findSkipReason("chrome"), concurrency: 
     });
   }
 
+  test("goes with the probe of video.js for a SegmentBase", async (t) => {
+    await publishTitle(site.cluster, "indexed", { form: "indexed", flags: ["--premium", "main.mpd#0"] });
+    const viewer = await createViewer(t, { player: "videojs", format: "dash", title: "indexed" });
+    let releasePlaylist;
+    const purchase = new Promise((resolve) => (releasePlaylist = resolve));
+    viewer.cdn.intercept = (request) =>
+      request.path.endsWith(".mpd")
+        ? purchase
+        : request.path.endsWith("video.mp4") && !readToken(request) && { status: 403 };
+    await (await viewer.open(browser)).waitUntil("it is connected", ({ statistics }) => statistics?.connected);
+    await viewer.page.evaluate(() => window.chunkpay.spend("quality", 500_000));
+    releasePlaylist();
+    await viewer.waitForPosition(0.1);
+    assert.deepEqual(viewer.state.errors, []);
+  });
+
   test("is replaced by the ledger's of the same length, as after its key was retired", async (t) => {
     const viewer = await (await createViewer(t)).open(browser);
     const entitlement = await buyPremium(viewer);

@@ -217,15 +217,26 @@ describe(
       await expectRefusal(viewer);
     });
 
-    addTests("a source whose media type makes Shaka play it as a file", [["shaka", "dash"]], {}, async (viewer) => {
-      viewer.config.url = viewer.config.url.replace("main.mpd", "stream");
-      viewer.cdn.intercept = ({ path }) =>
-        path.endsWith("stream") && { path: "/indexed/video.mp4", headers: { "Content-Type": "video/mp4" } };
-      await (
-        await viewer.open(browser)
-      ).waitUntil("it plays or fails", (state) => state.videoHeight || state.fatalErrors.length);
-      assert.equal(viewer.state.videoHeight, 0);
-    });
+    for (const method of ["HEAD", "GET"]) {
+      const config = { options: { rewrittenPlaylists: { advertHosts: [] } } };
+      addTests(
+        `the media type of a file, in the response to ${method}`,
+        [["shaka", "dash"]],
+        config,
+        async (viewer) => {
+          viewer.config.url = viewer.config.url.replace("main.mpd", "stream");
+          const file = { path: "/indexed/video.mp4", headers: { "Content-Type": "video/mp4" } };
+          let requestCount = 0;
+          viewer.cdn.intercept = ({ path }) => {
+            if (!path.endsWith("stream")) return undefined;
+            return method === "GET" && ++requestCount === 1 ? { status: 403 } : file;
+          };
+          await viewer.open(browser);
+          await viewer.waitUntil("it plays or fails", (state) => state.videoHeight || state.fatalErrors.length);
+          assert.equal(viewer.state.videoHeight, 0);
+        },
+      );
+    }
 
     addTests("a redirect into the directory of another rendition", HLS_PLAYERS, {}, async (viewer) => {
       const title = join(site.cluster.directory, viewer.account);
@@ -250,7 +261,7 @@ describe(
       assert.match(viewer.state.errors[0].message, /another rendition/);
     });
 
-    const isAdvertShown = ({ videoHeight }) => videoHeight === ADVERT_HEIGHT;
+    const isAdvertShown = ({ shownHeights }) => shownHeights?.includes(ADVERT_HEIGHT);
     const showAdvertAndExpectRefusal = (viewer) =>
       playUntilForgery(viewer, isAdvertShown).then(() => expectRefusal(viewer));
 

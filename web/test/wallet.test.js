@@ -67,7 +67,7 @@ describe("the wallets of a browser", { skip: findSkipReason("chrome"), concurren
   const waitForConnection = (tab) => tab.waitUntil("it is connected", ({ statistics }) => statistics?.connected);
   const readCash = async (account) => (await site.cluster.run("balance", account)).cash;
   const waitForCash = (account, expected) =>
-    waitUntil(`${account} has ${expected}`, async () => (await readCash(account)) >= expected, 25_000);
+    waitUntil(`${account} has ${expected}`, async () => (await readCash(account)) >= expected);
 
   async function openUploader(device, config) {
     const tab = await device.openTab({ upload: true, ...config });

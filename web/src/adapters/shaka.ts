@@ -36,6 +36,9 @@ const UNVERIFIED_TYPES = [
   "PLAYLIST",
   "EVENT_CALLBACK",
 ] as const;
+/** The media types for which Shaka has a parser of HLS or DASH. */
+const PLAYLIST_TYPE_PATTERN =
+  /^(application\/(dash\+xml|x-mpegurl|vnd\.apple\.mpegurl)|audio\/x-mpegurl|video\/vnd\.mpeg\.dash\.mpd)(;|$)/i;
 /** One of these events precedes the first request for an interstitial. */
 const INTERSTITIAL_EVENTS = ["ad-cue-points-changed", "ad-interstitial-preload", "ad-break-started", "ad-started"];
 
@@ -73,14 +76,18 @@ function installHooks(getChunkpay: () => Chunkpay, player: shaka.Player, library
     request.retryParameters.connectionTimeout = request.retryParameters.stallTimeout = 0;
   });
   // For a URL without a known extension, the CDN's media type could make Shaka pass it to the media element as it is.
-  engine?.registerResponseFilter((type, { originalRequest, headers }) => {
+  const probes = new WeakSet<ShakaRequest>();
+  // If the HEAD request fails, Shaka repeats the same object with GET.
+  engine?.registerRequestFilter((type, request) => {
+    if (type === RequestType.MANIFEST && request.method === "HEAD") probes.add(request);
+  });
+  engine?.registerResponseFilter((_, { originalRequest, headers }) => {
     const isSourceProbe =
-      type === RequestType.MANIFEST &&
-      originalRequest.method === "HEAD" &&
+      probes.has(originalRequest) &&
       !interstitialRequests.has(originalRequest) &&
       player.getLoadMode() !== library.Player.LoadMode.MEDIA_SOURCE;
     const mediaType = headers["content-type"] ?? "";
-    if (isSourceProbe && !/^[^;]*(mpegurl|dash)/i.test(mediaType))
+    if (isSourceProbe && !PLAYLIST_TYPE_PATTERN.test(mediaType))
       throw new Error(`the source has the media type "${mediaType}", expected that of HLS or DASH`);
   });
   const adManager = player.getAdManager();

@@ -83,7 +83,7 @@ export function insertAdvert(text, path, advertUrl, repeatCount = 1) {
 }
 
 /** Adds an interstitial at `startSeconds`, below 10, to a media playlist. `asset` is the attribute that names it. */
-export function addInterstitial(text, asset, startSeconds = 2) {
+export function addInterstitial(text, asset, startSeconds = 0) {
   const tags =
     '#EXT-X-PROGRAM-DATE-TIME:2026-01-01T00:00:00Z\n#EXT-X-DATERANGE:ID="advert",CLASS="com.apple.hls.interstitial",' +
     `START-DATE="2026-01-01T00:00:0${startSeconds}Z",${asset},X-PLAYOUT-LIMIT=3,X-RESUME-OFFSET=0\n#EXTINF`;

@@ -6,7 +6,7 @@ const REPORT_INTERVAL_MS = 200;
 const SCRIPTS = { hls: "hls.js", shaka: "shaka.js", dash: "dash.js", videojs: "video.js" };
 
 const video = document.querySelector("video");
-const state = { errors: [], fatalErrors: [], stallMs: 0, statisticsByTitle: {}, spendStates: [] };
+const state = { errors: [], fatalErrors: [], stallMs: 0, statisticsByTitle: {}, spendStates: [], shownHeights: [] };
 
 /** Each starts its player, with `chunkpay` if that is set, and returns the function that destroys it. */
 const PLAYERS = {
@@ -149,6 +149,7 @@ async function start() {
   const library = config.options ? await loadLibrary(config) : {};
   if (config.hasHooks) addHooks(config);
   if (config.forgeryMarker) countForgedAppends(config.forgeryMarker);
+  video.addEventListener("resize", () => state.shownHeights.push(video.videoHeight));
   measureStalls();
   if (config.connectsFirst) {
     const { swarm } = config.options;
