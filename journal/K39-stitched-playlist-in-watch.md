@@ -16,3 +16,11 @@ A stitcher could also name an unlisted file under the title's base as a segment 
 **Cost.** A stitched MPD is parsed twice. A stitched playlist whose absolute gap URI is on an unlisted host is refused.
 
 **Test.** `TestStitchedDocumentCannotNameUnverifiedMedia`.
+
+**After a second test.** A tester (a model) got three more forms past the first fix, which that test now has too.
+
+- ffmpeg takes `\"` for an escaped quote, and so found a second `URI`. Searching for known tricks was the wrong approach: a tag with a URI must now match a strict grammar.
+- Unlisted segments of 16 bytes each passed as keys, and ffmpeg joined them. A URL that any playlist names as media is never a key, and nothing is after an MPD.
+- libxml2 joins the text around a child element of `BaseURL`, and our parser ignored it. Such an element is refused.
+
+The check still compares parsers, so another player may differ in a way that nobody has tried. Only ffmpeg was run.

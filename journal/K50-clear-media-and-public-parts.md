@@ -11,3 +11,6 @@ that only premium playlists list as parts to a premium auxiliary track. Origins 
 **Cost.** A title that is already published keeps its public parts until it is published again. A premiere cannot have clear subtitles.
 
 **Tests.** `TestEveryPlaylistOfTheTitleIsChecked` and `TestPartsOfAPremiumRenditionArePremium`.
+
+**After a second test.** A tester (a model) got clear trick play past the first fix, in an MPD and in a playlist without the extension `.m3u8`. `premiere` now follows each rendition's URI, and
+refuses any file of the manifest that no checked HLS playlist lists (`TestClearTrickPlayIsFoundUnderAnyName`). An MPD can thus share only the files of the HLS playlists.

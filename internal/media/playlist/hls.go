@@ -172,8 +172,9 @@ func (p *hlsParser) defineVariable(attributeList string) error {
 			value = "{$" + name + "}"
 		}
 	}
-	if strings.ContainsAny(value, "\"\r\n") {
-		return fmt.Errorf("value of variable %q contains a double quote or a line end", name)
+	// A CDN's redirect chooses the query, and the value is written into text that has been verified.
+	if strings.ContainsAny(value, `"\`) || strings.ContainsFunc(value, isLineSeparator) {
+		return fmt.Errorf("value of variable %q contains a double quote, a backslash, a control character or a line end", name)
 	}
 	p.Variables[name] = value
 	p.hls.lines[p.line-1] = fmt.Sprintf(`#EXT-X-DEFINE:NAME="%s",VALUE="%s"`, name, value)

@@ -28,13 +28,15 @@ var (
 // be played with what the origin serves: the list reveals the title's name to anyone.
 func listWithheldKeys(ctx context.Context, originDirectory string, title *manifest.Title) (keys []string, err error) {
 	titles := os.DirFS(originDirectory)
-	paths, err := listPlaylists(ctx, title)
+	files, err := listAuxiliaryFiles(ctx, title)
 	if err != nil {
 		return nil, err
 	}
 	// The top playlists come first, so that the others can import their variables.
-	imports := map[string]string{}
-	for _, name := range paths {
+	paths := slices.DeleteFunc(slices.Clone(files), func(name string) bool { return !playlist.IsHLSPath(name) })
+	imports, isNamed := map[string]string{}, map[string]bool{}
+	for index := 0; index < len(paths); index++ {
+		name := paths[index]
 		data, err := fs.ReadFile(titles, title.Name()+"/"+name)
 		if err != nil {
 			return nil, err
@@ -51,18 +53,40 @@ func listWithheldKeys(ctx context.Context, originDirectory string, title *manife
 			return nil, fmt.Errorf("%s: %w", name, err)
 		}
 		keys = append(keys, playlistKeys...)
+		for _, reference := range document.References {
+			for _, named := range listPossiblePaths(name, reference.URL) {
+				isNamed[named] = isNamed[named] || reference.Role.IsMedia() && !reference.IsPlaceholder
+				if reference.Role == playlist.Rendition && slices.Contains(files, named) && !slices.Contains(paths, named) {
+					paths = append(paths, named)
+				}
+			}
+		}
+	}
+	// The trick play and the thumbnails of an MPD are in the auxiliary track too.
+	for _, name := range files {
+		if !isNamed[name] && !playlist.IsPath(name) {
+			return nil, fmt.Errorf("no HLS playlist lists %s, and only those show whether every segment is encrypted", name)
+		}
 	}
 	slices.Sort(keys)
 	return slices.Compact(keys), nil
 }
 
-// listPlaylists returns the paths of all HLS playlists of the title, in the order in which publish has read them.
-func listPlaylists(ctx context.Context, title *manifest.Title) (paths []string, err error) {
-	addPath := func(name string) {
-		if playlist.IsHLSPath(name) && !slices.Contains(paths, name) {
-			paths = append(paths, name)
-		}
+// listPossiblePaths returns the manifest paths that a URI of the playlist at playlistPath can name.
+func listPossiblePaths(playlistPath string, uri *url.URL) (paths []string) {
+	if playlist.IsPathRelative(uri) {
+		return []string{playlist.Resolve(&url.URL{Path: playlistPath}, uri).Path}
 	}
+	for _, titlePath := range playlist.ListSplits(uri) {
+		paths = append(paths, titlePath)
+	}
+	return paths
+}
+
+// listAuxiliaryFiles returns the paths in the auxiliary tracks, in the order in which publish has read
+// them. It fails if any other track does not come from an HLS playlist.
+func listAuxiliaryFiles(ctx context.Context, title *manifest.Title) (paths []string, err error) {
+	isListed := map[string]bool{}
 	for index, track := range title.Tracks() {
 		if track.Kind != manifest.Auxiliary && !playlist.IsHLSPath(track.Name) {
 			return nil, fmt.Errorf("%s is no HLS playlist, and only those show whether every segment is encrypted", track.Name)
@@ -72,12 +96,9 @@ func listPlaylists(ctx context.Context, title *manifest.Title) (paths []string, 
 			if err != nil {
 				return nil, err
 			}
-			addPath(chunk.Path)
-		}
-	}
-	for _, track := range title.Tracks() {
-		if track.Kind != manifest.Auxiliary {
-			addPath(track.Name)
+			if !isListed[chunk.Path] {
+				isListed[chunk.Path], paths = true, append(paths, chunk.Path)
+			}
 		}
 	}
 	return paths, nil

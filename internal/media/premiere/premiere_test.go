@@ -91,3 +91,26 @@ func TestEveryPlaylistOfTheTitleIsChecked(t *testing.T) {
 		}
 	}
 }
+
+func TestClearTrickPlayIsFoundUnderAnyName(t *testing.T) {
+	formatMPD := func(extraSet string) string {
+		return `<MPD><Period duration="PT4S"><AdaptationSet><Representation id="1"><BaseURL>video.ts</BaseURL></Representation></AdaptationSet>` + extraSet + `</Period></MPD>`
+	}
+	const thumbnails = `<AdaptationSet contentType="image"><Representation id="2"><BaseURL>clear</BaseURL></Representation></AdaptationSet>`
+	for _, testCase := range []struct{ topTag, mpd, expectedError string }{
+		{"", formatMPD(""), ""},
+		{"", formatMPD(thumbnails), "no HLS playlist lists clear"},
+		{`#EXT-X-I-FRAME-STREAM-INF:BANDWIDTH=1,URI="iframes"`, formatMPD(""), "iframes: the segment on line 3 is not encrypted"},
+	} {
+		directory := t.TempDir()
+		publishtest.Publish(t, publishtest.WriteFiles(t, map[string]string{
+			"master.m3u8": "#EXTM3U\n" + testCase.topTag + "\n#EXT-X-STREAM-INF:BANDWIDTH=1\nvideo.m3u8\n", "main.mpd": testCase.mpd,
+			"video.m3u8": "#EXTM3U\n" + remoteKey + "#EXTINF:4,\nvideo.ts\n#EXT-X-ENDLIST\n", "video.ts": "video",
+			"iframes": "#EXTM3U\n#EXTINF:4,\nclear\n#EXT-X-ENDLIST\n", "clear": "clear",
+		}), "finale", directory)
+		_, err := Add(t.Context(), directory, publishtest.PublicKeys[0], newRequest())
+		if (err == nil) != (testCase.expectedError == "") || err != nil && !strings.Contains(err.Error(), testCase.expectedError) {
+			t.Errorf("%+v: error is %v", testCase, err)
+		}
+	}
+}

@@ -2,12 +2,18 @@ package watch_test
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"net/url"
+	"os"
+	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/media/playlist"
+	"github.com/novellastream/chunkpay/internal/media/publish"
+	"github.com/novellastream/chunkpay/internal/media/publish/publishtest"
 	"github.com/novellastream/chunkpay/internal/viewer/watch"
 )
 
@@ -99,21 +105,25 @@ func TestStitchedDocumentCannotNameUnverifiedMedia(t *testing.T) {
 		return fixture.startEntry(t)
 	}
 	for name, document := range map[string]string{
-		"gap":                  formatMedia("#EXT-X-GAP", "OTHER0.ts"),
-		"data URI":             formatMedia("data:video/mp2t;base64,AAAA"),
-		"carriage return":      formatMedia("#comment\r#EXTINF:1,\rOTHER0.ts"),
-		"NUL":                  formatMedia("#comment\x00#EXTINF:1,\x00OTHER0.ts"),
-		"preload hint":         formatMedia(`#EXT-X-PRELOAD-HINT:TYPE=PART,URI="OTHER0.ts"`),
-		"repeated attribute":   formatMedia(`#EXT-X-MAP:URI="OTHER0.ts",URI="CDN0.ts"`),
-		"unquoted attribute":   formatMedia(`#EXT-X-MAP:URI=OTHER0.ts,URI="CDN0.ts"`),
-		"similar attribute":    formatMedia(`#EXT-X-MAP:X-URI="CDN0.ts",URI="CDN0.ts"`),
-		"similar tag":          formatMedia(`#EXT-X-MAPS:URI="OTHER0.ts"`),
-		"variant and segment":  formatMedia("#EXT-X-STREAM-INF:BANDWIDTH=1", "OTHER0.ts"),
-		"host in an ID":        formatMPD(`<Representation id="CDN0.ts"><SegmentTemplate media="$RepresentationID$"/></Representation>`),
-		"space before a host":  formatMPD(`<Representation><SegmentTemplate media=" CDN0.ts"/></Representation>`),
-		"lower-case element":   formatMPD(`<Representation><baseurl>OTHER0.ts</baseurl><BaseURL>CDN0.ts</BaseURL></Representation>`),
-		"data URI in an MPD":   formatMPD(`<Representation><BaseURL>CDN0.ts</BaseURL><SegmentBase><Initialization sourceURL="data:,AAAA"/></SegmentBase></Representation>`),
-		"attribute in DOCTYPE": `<!DOCTYPE MPD [<!ATTLIST SegmentBase media CDATA "OTHER0.ts">]>` + formatMPD(`<Representation><BaseURL>CDN0.ts</BaseURL></Representation>`),
+		"gap":                   formatMedia("#EXT-X-GAP", "OTHER0.ts"),
+		"data URI":              formatMedia("data:video/mp2t;base64,AAAA"),
+		"carriage return":       formatMedia("#comment\r#EXTINF:1,\rOTHER0.ts"),
+		"NUL":                   formatMedia("#comment\x00#EXTINF:1,\x00OTHER0.ts"),
+		"preload hint":          formatMedia(`#EXT-X-PRELOAD-HINT:TYPE=PART,URI="OTHER0.ts"`),
+		"repeated attribute":    formatMedia(`#EXT-X-MAP:URI="OTHER0.ts",URI="CDN0.ts"`),
+		"unquoted attribute":    formatMedia(`#EXT-X-MAP:URI=OTHER0.ts,URI="CDN0.ts"`),
+		"similar attribute":     formatMedia(`#EXT-X-MAP:X-URI="CDN0.ts",URI="CDN0.ts"`),
+		"escaped quote":         formatMedia(`#EXT-X-MAP:URI="CDN0.ts",A="x\",B=",URI=OTHER0.ts,C="`),
+		"quote in a bare value": formatMedia(`#EXT-X-MAP:URI="CDN0.ts",A=x"y URI=OTHER0.ts z"`),
+		"backslash in a query":  formatMedia(`#EXT-X-MAP:URI="CDN0.ts?\#",A=",URI=OTHER0.ts,"`),
+		"element in a BaseURL":  formatMPD(`<BaseURL><x/>OTHER</BaseURL><Representation><BaseURL>CDN0.ts</BaseURL></Representation>`),
+		"similar tag":           formatMedia(`#EXT-X-MAPS:URI="OTHER0.ts"`),
+		"variant and segment":   formatMedia("#EXT-X-STREAM-INF:BANDWIDTH=1", "OTHER0.ts"),
+		"host in an ID":         formatMPD(`<Representation id="CDN0.ts"><SegmentTemplate media="$RepresentationID$"/></Representation>`),
+		"space before a host":   formatMPD(`<Representation><SegmentTemplate media=" CDN0.ts"/></Representation>`),
+		"lower-case element":    formatMPD(`<Representation><baseurl>OTHER0.ts</baseurl><BaseURL>CDN0.ts</BaseURL></Representation>`),
+		"data URI in an MPD":    formatMPD(`<Representation><BaseURL>CDN0.ts</BaseURL><SegmentBase><Initialization sourceURL="data:,AAAA"/></SegmentBase></Representation>`),
+		"attribute in DOCTYPE":  `<!DOCTYPE MPD [<!ATTLIST SegmentBase media CDATA "OTHER0.ts">]>` + formatMPD(`<Representation><BaseURL>CDN0.ts</BaseURL></Representation>`),
 	} {
 		if status, body, _ := fetchFile(t, startStitched(document)); status != http.StatusBadGateway {
 			t.Errorf("%s: status %d with %q, expected 502", name, status, body)
@@ -128,6 +138,9 @@ func TestStitchedDocumentCannotNameUnverifiedMedia(t *testing.T) {
 	}
 	content.setIntercept(nil)
 	content.addFiles("/t/", map[string]string{"key": titleFiles["key"]})
+	for _, document := range []string{formatMedia("CDNkey"), formatMedia("CDNkey", `#EXT-X-KEY:METHOD=AES-128,URI="CDNkey"`)} {
+		testutil.RequireEqual(t, "segment with the size of a key", strings.Join(loadAll(t, startStitched(document)), " "), "")
+	}
 	honest := formatMedia(`#EXT-X-SESSION-DATA:DATA-ID="a",VALUE="/track?uri=1"`, `#EXT-X-KEY:METHOD=AES-128,URI="CDNkey?id=1"`, `#EXT-X-MAP:URI="CDN0.ts?URI=1"`, "CDN1.ts")
 	testutil.RequireEqual(t, "honest playlist", strings.Join(loadAll(t, startStitched(honest)), " "), titleFiles["key"]+" 0 1")
 }
@@ -156,4 +169,43 @@ func TestRedirectCannotReplaceOneFileByAnother(t *testing.T) {
 		}
 		testutil.RequireEqual(t, "segment of the other variant", requireBody(t, secondSegment), "b")
 	}
+}
+
+func TestRedirectCannotAddLinesThroughAVariable(t *testing.T) {
+	for _, separator := range []string{"\x00", "\u2028", "\n"} {
+		content := startCDN(t)
+		content.addFiles("/t/", signFiles(t, map[string]string{"a.m3u8": formatMedia(`#EXT-X-DEFINE:QUERYPARAM="token"`, "0.ts?token={$token}"), "0.ts": "0"}))
+		content.setIntercept(func(writer http.ResponseWriter, request *http.Request) bool {
+			isRedirected := request.RequestURI == "/t/a.m3u8"
+			if isRedirected {
+				http.Redirect(writer, request, "a.m3u8?token="+url.QueryEscape(separator+"#EXTINF:1,"+separator+"http://other/0.ts"), http.StatusFound)
+			}
+			return isRedirected
+		})
+		requireStatus(t, newFixture(t, content.URL+"/t/").startEntry(t), http.StatusBadGateway)
+	}
+}
+
+func TestRootRelativeAdvertUnderABaseURLPlays(t *testing.T) {
+	directory := publishtest.WriteFiles(t, map[string]string{"t/a.m3u8": formatMedia("/t/advert.ts", "0.ts"), "t/0.ts": "title"})
+	server := httptest.NewServer(http.FileServer(http.Dir(directory)))
+	defer server.Close()
+	publishtest.Sign(t, filepath.Join(directory, "t"), "title", publish.Options{BaseURLs: []string{server.URL + "/t/"}})
+	testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, "t", "advert.ts"), []byte("advert"), 0o644))
+	requirePlayback(t, newFixture(t, server.URL+"/t/").startEntry(t), "advert title")
+}
+
+func TestPlaylistSurvivesAFailureBesideACDNOfSegments(t *testing.T) {
+	content, segments := startCDN(t), startCDN(t)
+	content.addFiles("/t/", signFiles(t, map[string]string{"a.m3u8": formatMedia(segments.URL + "/t/0.ts"), "0.ts": "0"}))
+	segments.addFiles("/t/", map[string]string{"0.ts": "0"})
+	var requestCount atomic.Int32
+	content.setIntercept(func(writer http.ResponseWriter, request *http.Request) bool {
+		fails := request.URL.Path == "/t/a.m3u8" && requestCount.Add(1) <= 3
+		if fails {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+		return fails
+	})
+	requirePlayback(t, newFixture(t, content.URL+"/t/").startEntry(t), "0")
 }

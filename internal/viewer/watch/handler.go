@@ -113,7 +113,7 @@ func (v *Viewer) serveVerified(current *exchange) error {
 		file, err = v.Open(ctx, current.titlePath, 0)
 		return err
 	})
-	if errors.Is(err, manifest.ErrNotListed) && !current.mayBeUnlisted {
+	if errors.Is(err, manifest.ErrNotListed) && !current.mayBeUnlisted && v.mayBeKey(current.resource) {
 		return v.serveKey(current, err)
 	}
 	if err != nil {
@@ -123,6 +123,13 @@ func (v *Viewer) serveVerified(current *exchange) error {
 	reader := &retryingReader{ReadSeeker: file, ctx: ctx, viewer: v}
 	current.serveContent(origin.FindContentType(current.titlePath), reader)
 	return reader.err
+}
+
+// mayBeKey reports whether the player cannot be loading requested as media, which a CDN could
+// serve in pieces of a key's size. An MPD has no keys, and its players derive URLs that it does not record.
+func (v *Viewer) mayBeKey(requested resource) bool {
+	isFromEarlierRun := requested.isUnknown && v.stitching == nil && !playlist.IsMPDPath(v.entryURL.Path)
+	return !v.hasServedMPD.Load() && (requested.role == playlist.Key || isFromEarlierRun)
 }
 
 // serveKey serves an unlisted file if it has the size of an AES-128 key, and otherwise returns

@@ -48,7 +48,7 @@ func (v *Viewer) servePlaylist(current *exchange) error {
 	case served.IsMPD() && path.Dir(name) != path.Dir(httpsource.DescribeURL(current.requested)):
 		// The relative URLs of an MPD are not rewritten, so the player must follow the redirect too.
 		moved := current.resource
-		moved.role = playlist.Rendition
+		moved.role, moved.isUnknown = playlist.Rendition, false
 		if err := v.addResource(current.request.Context(), served.finalURL, moved); err != nil {
 			return err
 		}
@@ -141,6 +141,7 @@ func (v *Viewer) rewritePlaylist(served *servedPlaylist, data []byte) ([]byte, e
 }
 
 func (v *Viewer) rewriteMPD(served *servedPlaylist) ([]byte, error) {
+	v.hasServedMPD.Store(true)
 	locked, err := v.findLockedRepresentations(served)
 	if err != nil {
 		return nil, err
@@ -176,6 +177,6 @@ func (v *Viewer) rewriteMPD(served *servedPlaylist) ([]byte, error) {
 // playlist in the title's directory: the manifest path alone gives its URL.
 func isPlainSegment(reference *playlist.Reference) bool {
 	target := reference.URL
-	return reference.Role == playlist.Segment && reference.Alternatives == nil && playlist.IsPathRelative(target) &&
+	return reference.Role == playlist.Segment && !reference.IsPlaceholder && reference.Alternatives == nil && playlist.IsPathRelative(target) &&
 		target.RawQuery == "" && target.RawPath == "" && !strings.Contains(target.Path, "..")
 }

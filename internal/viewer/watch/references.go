@@ -44,11 +44,12 @@ func (v *Viewer) recordReference(served *servedPlaylist, uri *url.URL, reference
 			return learned, fmt.Errorf("%s is neither under a base URL of the title nor on an advert host", httpsource.DescribeURL(target))
 		}
 	case served.isSigned && role.IsMedia():
-		signedPath, isTitleFile := v.routes.findSignedPath(served.resource, uri)
-		if isTitleFile && manifest.ValidatePath(signedPath) == nil {
+		signedPath, isCertain := v.routes.findSignedPath(served.resource, uri)
+		if manifest.ValidatePath(signedPath) == nil {
 			learned.titlePath = signedPath
 		}
-		learned.mayBeUnlisted = !isTitleFile && !reference.IsPlaceholder
+		// The manifest lists every file of the title that is not optional, so any other is an advert.
+		learned.mayBeUnlisted = !isCertain && !reference.IsPlaceholder && (signedPath == "" || !reference.IsOptional)
 	default:
 		learned.mayBeUnlisted = true
 	}

@@ -32,13 +32,15 @@ type resource struct {
 	imports map[string]string
 	// mayBeUnlisted lets the file reach the player unverified if the manifest does not list it.
 	mayBeUnlisted bool
+	// isUnknown is set if no playlist of this run has recorded the URL.
+	isUnknown bool
 }
 
 // routeTable maps between the player's URLs, upstream URLs and manifest paths.
 type routeTable struct {
 	titleURL *url.URL
 	// bases holds the title's directory and the signed bases, the longest first.
-	// signedBases holds the latter both as written and resolved.
+	// signedBases holds the latter as written.
 	// These three do not change once the Viewer has started.
 	bases, signedBases, basePatterns []string
 
@@ -65,7 +67,7 @@ func (r *routeTable) addSignedBases(references []string) {
 		if reference, err := httpsource.ParseURL(text); err == nil {
 			base := r.titleURL.ResolveReference(reference)
 			r.bases = append(r.bases, httpsource.DescribeURL(base))
-			r.signedBases = append(r.signedBases, text, httpsource.DescribeURL(base))
+			r.signedBases = append(r.signedBases, text)
 			// A player may keep its playlists across a restart of the Viewer.
 			r.origins[url.URL{Scheme: base.Scheme, Host: base.Host}] = true
 		}
@@ -98,16 +100,17 @@ func (r *routeTable) findPath(logicalURL *url.URL) string {
 	return ""
 }
 
-// findSignedPath returns the manifest path that publish has given to a media URI of the
-// signed document parent. found is false if it took the URI for an advert.
-func (r *routeTable) findSignedPath(parent resource, reference *url.URL) (titlePath string, found bool) {
+// findSignedPath returns the manifest path that publish has given to a media URI of the signed
+// document parent, or "". isCertain is false if publish may have taken the URI for an advert.
+func (r *routeTable) findSignedPath(parent resource, reference *url.URL) (titlePath string, isCertain bool) {
 	if playlist.IsPathRelative(reference) {
 		return playlist.Resolve(&url.URL{Path: parent.titlePath}, reference).Path, true
 	}
-	for _, target := range []*url.URL{parent.logicalURL.ResolveReference(reference), reference} {
+	// publish knows a document's host only if the parent playlist names it.
+	for _, target := range []*url.URL{reference, parent.logicalURL.ResolveReference(reference)} {
 		for _, base := range r.signedBases {
 			if titlePath, found := playlist.CutBase(target, base); found {
-				return titlePath, true
+				return titlePath, target == reference
 			}
 		}
 	}
@@ -186,7 +189,9 @@ func (r *routeTable) addResource(target *url.URL, added resource) error {
 			return fmt.Errorf("%s is named both as %s and as %s, or for two purposes",
 				httpsource.DescribeURL(target), httpsource.DescribeURL(known.logicalURL), httpsource.DescribeURL(added.logicalURL))
 		}
-		added.mayBeUnlisted = added.mayBeUnlisted && known.mayBeUnlisted
+		if added.mayBeUnlisted = added.mayBeUnlisted && known.mayBeUnlisted; added.role == playlist.Key {
+			added.role = known.role // Media does not become a key.
+		}
 	}
 	r.resources[key] = added
 	return nil
@@ -199,7 +204,7 @@ func (r *routeTable) findResource(target *url.URL) resource {
 	if found, exists := r.resources[formatResourceKey(target)]; exists {
 		return found
 	}
-	return resource{role: playlist.Segment, logicalURL: target, titlePath: r.findPath(target)}
+	return resource{role: playlist.Segment, logicalURL: target, titlePath: r.findPath(target), isUnknown: true}
 }
 
 // setListedURLs records the URLs that a playlist gives to manifest paths.

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -75,10 +76,10 @@ func (v *Viewer) servePlain(current *exchange) error {
 
 // fetchText returns a whole playlist, steering manifest or key, and its URL after redirects.
 func (v *Viewer) fetchText(current *exchange, candidates []*url.URL, timeout time.Duration, maxSize int64) (data []byte, finalURL *url.URL, err error) {
-	err = retryWhileUnavailable(current.request.Context(), timeout, func() error {
+	fetchFrom := func(target *url.URL) error {
 		ctx, cancel := context.WithTimeout(current.request.Context(), textTimeout)
 		defer cancel()
-		response, err := v.sendUpstream(ctx, current, http.MethodGet, v.source.ChooseURL(candidates), "Range", "If-Range", "If-None-Match", "If-Modified-Since", "Accept-Encoding")
+		response, err := v.sendUpstream(ctx, current, http.MethodGet, target, "Range", "If-Range", "If-None-Match", "If-Modified-Since", "Accept-Encoding")
 		if err != nil {
 			return err
 		}
@@ -91,6 +92,15 @@ func (v *Viewer) fetchText(current *exchange, candidates []*url.URL, timeout tim
 			return fmt.Errorf("%w: %w", manifest.ErrUnavailable, err)
 		}
 		return nil
+	}
+	err = retryWhileUnavailable(current.request.Context(), timeout, func() error {
+		target := v.source.ChooseURL(candidates)
+		err := fetchFrom(target)
+		// A CDN of segments need not have the playlists, so its refusal says nothing about the file.
+		if err != nil && target != candidates[0] && !errors.Is(err, manifest.ErrUnavailable) {
+			err = fetchFrom(candidates[0])
+		}
+		return err
 	})
 	if err == nil && int64(len(data)) > maxSize {
 		err = fmt.Errorf("the response has more than %d bytes", maxSize)

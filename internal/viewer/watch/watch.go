@@ -14,6 +14,7 @@ import (
 	"net/url"
 	"os"
 	"path"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/publicsuffix"
@@ -81,6 +82,7 @@ type Viewer struct {
 	pathPrefix   string
 	entitlements *entitlementHolder
 	logger       *slog.Logger
+	hasServedMPD atomic.Bool
 	// lifetime ends with stop.
 	lifetime context.Context
 	stop     func()
