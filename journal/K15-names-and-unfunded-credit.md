@@ -21,4 +21,4 @@ If the payee's shard keeps a redemption and the payer's shard loses the chain's 
 | Debit the payer again | The entry of a redemption does not name the payer, and the deposit that funded the chain may be lost too. A payer is never debited more than its funded balance |
 | Let the platform pay | This is what `restore` does: it takes `unfunded_credit` from the fees, and prints the sum |
 
-The writes are gone from every disk and from the archive, which is outside the fault model. The two scripts that expect no such credit still fail.
+The writes are gone from every disk and from the archive, which is outside the fault model. The two scripts that expect no such credit still fail, and `TestRestoreLeavesNoCreditWithoutAPayer` is marked as an expected failure.

@@ -21,6 +21,9 @@ also has the old configuration: two such hosts form a majority of their own, ser
 The first version obeyed any one broker of a later restore. A tester of the fix abandoned a restore while one host was down, and that host stopped every broker when it booted. A broker now also
 ignores a restore whose generation its configuration records. `TestOnlyAServingLaterRestoreStopsABroker` covers both.
 
+That tester also followed the first wording of the manual, which said to skip a host that is down. The restored shards then waited for it, because a replica cannot tell a new disk from a rolled-back one
+until all others have answered. That rule protects acknowledged writes, so it stays. The manual now has such a host removed or replaced before the restore, and `restore` says that every listed broker must start.
+
 Without the table, all identities are as before, so clusters that earlier releases restored keep working. Their old disks are not recognized until the next restore.
 
 What remains: a majority of old disks can serve billing, and gateways without the new file, between its first boot and the first dials of the restored brokers.

@@ -16,6 +16,9 @@ set the mark, so an archive without `shard_ends` and with an empty shard counts 
 disk, and a repeated `restore` replaces it. The mark is inside the disk for two reasons. A data directory may be a mount point, which cannot be renamed into place. And a mark
 outside it would let a repeat delete old disks that the operator has moved back.
 
+A tester of the fix killed `restore` between the removals of two marks, after which a repeat refused. Each disk now holds the restore's ID, and a repeat removes the remaining marks if every
+disk has the ID of the configuration. It does not create them again, because a released disk may be in use.
+
 ## Tests
 
 `TestInterruptedFirstBackupIsRefused`, and `TestUnfinishedRestoreIsRefusedAndRepeated` with real processes. Both of the tester's scripts pass.

@@ -14,7 +14,10 @@ because two restores can start one generation. The refusal is stored in `archive
 A refused shard's names and notes are not fetched either. The lag rises, so the existing alert fires. `backup --accept-data-loss` follows the cluster after all; it cannot be combined with
 `--follow`, so it does not stay in force.
 
-What remains: a backup that was stopped until every rolled-back shard had passed the archive's count sees an ordinary gap. A snapshot has no hashes of earlier entries to compare.
+A tester of the fix found that `events` and `reconcile` then omitted the deposits since the rollback, whose entry counts the archive had already passed. Such a timeline is now marked, and its gap
+also has the items that are later than the last lost entry. `TestEventsHaveTheDepositsAfterAnAcceptedRollback` shows it.
+
+What remains, with the expected failure `TestStoppedBackupNoticesARollback`: a backup that was stopped until every rolled-back shard had passed the archive's count sees an ordinary gap. A snapshot has no hashes of earlier entries to compare.
 
 ## Test
 

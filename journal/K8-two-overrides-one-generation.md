@@ -13,7 +13,8 @@ The generation was the maximum that the surviving brokers knew, plus 1.
 
 A random incarnation for each override, as a restore has, does not work: the other shards compare it with their own, and would answer `chain_lost` to honest chains.
 
-What remains: an operator with another copy of `chunkpay.toml`, or a direct caller of the API, can still repeat a generation that no surviving disk knows. `--generation` and `min_generation` are for them.
+What remains: an operator with another copy of `chunkpay.toml`, or a direct caller of the API, can still repeat a generation that no surviving disk knows. `--generation` and `min_generation` are for them, and
+`TestOverrideThroughTheAPIChoosesAnUnusedGeneration` is marked as an expected failure.
 The cost is that an override rewrites `chunkpay.toml`, which release 0.4 then refuses, and that brokers of 0.4 refuse the new field, so they need the command of their own release.
 
 ## Test

@@ -4,4 +4,5 @@ set -eu
 cd "$(dirname "$0")/.."
 
 scripts/embed-player.sh
-go install ./cmd/chunkpay
+# A binary that is linked with glibc reserves so much for each thread that it aborts under `ulimit -v`.
+CGO_ENABLED=0 go install ./cmd/chunkpay

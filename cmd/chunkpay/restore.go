@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"time"
@@ -35,7 +36,7 @@ func newRestoreCommand() *cobra.Command {
 				return err
 			}
 			if err := broker.CheckRestoreTargets(settings); err != nil {
-				return err
+				return finishInterruptedRestore(command, settings, err)
 			}
 			previous := settings.Restore
 			options.MinGeneration = max(options.MinGeneration, settings.GetLastGeneration()+1)
@@ -50,7 +51,8 @@ func newRestoreCommand() *cobra.Command {
 				}
 				return printResult(command, restored, func(output io.Writer) {
 					printRestored(output, restored, options.StopAtCut)
-					fmt.Fprintf(output, "%s now names restore %v, in place of %v. Send it to every host.\n", config.FileName, settings.Restore, previous)
+					fmt.Fprintf(output, "%s now names restore %v, in place of %v. Send it to every host.\n"+
+						"The shards serve once every listed broker has started on its restored disk.\n", config.FileName, settings.Restore, previous)
 				})
 			})
 		},
@@ -62,6 +64,16 @@ func newRestoreCommand() *cobra.Command {
 	command.Flags().BoolVar(&options.AcceptDataLoss, "accept-data-loss", false, "restore what is readable of a damaged archive")
 	command.Flags().Uint16Var(&options.MinGeneration, "generation", 0, "lowest generation to start")
 	return command
+}
+
+// finishInterruptedRestore returns refusal, unless an earlier run was interrupted while it released its disks.
+func finishInterruptedRestore(command *cobra.Command, settings *config.Cluster, refusal error) error {
+	if hasFinished, err := broker.FinishRestore(settings); !hasFinished || err != nil {
+		return cmp.Or(err, refusal)
+	}
+	return printResult(command, map[string]any{"generation": settings.Restore.Generation, "id": settings.Restore.ID}, func(output io.Writer) {
+		fmt.Fprintf(output, "Finished the interrupted restore %v. Once the cluster serves, `chunkpay audit` prints the time after which writes may be lost.\n", settings.Restore)
+	})
 }
 
 func printRestored(output io.Writer, restored *archive.Restored, stopAtCut bool) {

@@ -90,19 +90,38 @@ func FormatRestored(cluster *config.Cluster, restore config.Restore, shards []*h
 			if err = errors.Join(err, index.Close()); err != nil {
 				return err
 			}
-			return moveContent(staging, directory)
+			return errors.Join(moveContent(staging, directory), durable.WriteFile(filepath.Join(directory, restoreIDName), []byte(restore.ID)))
 		})
 	}
-	err := formats.Wait()
-	if err == nil {
-		err = cluster.Save()
+	if err := formats.Wait(); err != nil {
+		return err
 	}
-	for _, founder := range cluster.Broker.Founders {
-		if directory := cluster.DataDirectory(founder.ID); err == nil {
-			err = errors.Join(os.Remove(filepath.Join(directory, config.RestoreStagingName)), durable.SyncDirectory(directory))
+	if err := cluster.Save(); err != nil {
+		return err
+	}
+	if hasFinished, err := FinishRestore(cluster); !hasFinished || err != nil {
+		return errors.Join(err, errors.New("the restored disks are not all complete"))
+	}
+	return nil
+}
+
+// restoreIDName is the file in which a complete restored disk has its config.Restore.ID.
+const restoreIDName = "restore-id"
+
+// FinishRestore releases the disks of the restore that the configuration records, if all are complete.
+// It reports whether any was still refused. Some may be in use by then, so they must not be created again.
+func FinishRestore(cluster *config.Cluster) (hasFinished bool, err error) {
+	for _, node := range cluster.Brokers {
+		if id, err := os.ReadFile(filepath.Join(cluster.DataDirectory(node.ID), restoreIDName)); err != nil || string(id) != cluster.Restore.ID {
+			return false, nil
 		}
 	}
-	return err
+	for _, node := range cluster.Brokers {
+		if directory := cluster.DataDirectory(node.ID); config.CheckRestoreFinished(directory) != nil {
+			hasFinished, err = true, errors.Join(err, os.Remove(filepath.Join(directory, config.RestoreStagingName)), durable.SyncDirectory(directory))
+		}
+	}
+	return hasFinished, err
 }
 
 // spillsPerBatch bounds the memory of indexSpills.

@@ -113,3 +113,29 @@ func TestOverrideDatesItsLossBeforeTheLostWrites(t *testing.T) {
 		return true
 	})
 }
+
+// Without the operator's record, nothing that survives knows the first override.
+func TestOverrideThroughTheAPIChoosesAnUnusedGeneration(t *testing.T) {
+	t.Parallel()
+	h := startOneShard(t)
+	first, second, third := cluster.Broker(1), cluster.Broker(2), cluster.Broker(3)
+	h.requireBalancedAudit()
+	override := func(survivor config.Identity) (generation uint16) {
+		h.waitUntil("the override succeeds", func() bool {
+			result, err := h.admin.OverrideShard(h.ctx, admin.Override{Broker: survivor.ID, AcceptDataLoss: true})
+			if err == nil {
+				generation = result.Generation
+			}
+			return err == nil
+		})
+		return generation
+	}
+	testutil.RequireNoError(t, errors.Join(h.Kill(second), h.Kill(third)))
+	lostGeneration := override(first)
+	testutil.RequireNoError(t, errors.Join(h.Kill(first), h.Restart(second)))
+	var violation error
+	if override(second) == lostGeneration {
+		violation = fmt.Errorf("both overrides start generation %d", lostGeneration)
+	}
+	testutil.ExpectBug(t, "K8", violation)
+}

@@ -79,6 +79,9 @@ func TestUnfinishedRestoreIsRefusedAndRepeated(t *testing.T) {
 
 	testutil.RequireNoError(t, os.RemoveAll(obstacle))
 	h.requireOutput("restore", true, "Restored 1 accounts")
+	// This is the state after a kill between the releases of two disks.
+	testutil.RequireNoError(t, os.Mkdir(filepath.Join(h.Config.DataDirectory(3), config.RestoreStagingName), 0o700))
+	h.requireOutput("restore", true, "Finished the interrupted restore")
 	h.requireOutput("restore", false, "is not empty")
 	h.restartBrokers()
 	h.requireOutput("balance "+subject, true, "777")

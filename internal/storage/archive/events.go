@@ -200,6 +200,11 @@ func (r *eventReader) emitGap(before, after *ledger.Snapshot) {
 	if !r.after.isAfter(r.cursorBeforeGap) {
 		startCount = min(before.Position().EntryCount, countSharedEntries(r.closedBeforeGap, closed), countEntriesBeforeAbandonment(r.closedBeforeGap, append(slices.Clip(closed), open)))
 	}
+	// No segment shows where a rollback diverged, but its entries are later than all that it lost.
+	startMillis := int64(math.MaxInt64)
+	if r.timeline.followsRollback && !r.after.isAfter(r.cursorBeforeGap) {
+		startMillis = before.Time().UnixMilli()
+	}
 	// The archive deletes the segments that a later restore has discarded.
 	listed, endCount := r.archive.getCatalog().listSegments(), r.cursor.EntryCount
 	if r.archive.getCatalog().Indexed.Timeline > r.cursor.Timeline && len(closed) > 0 {
@@ -218,9 +223,9 @@ func (r *eventReader) emitGap(before, after *ledger.Snapshot) {
 	r.observe(&event)
 	for _, segment := range segments {
 		if segment == open {
-			r.emitItems(openRecords, startCount)
-		} else if findLastItemEntry(segment) > startCount && segment.Start.EntryCount < endCount {
-			r.emitItems(r.readRecords(segment), startCount)
+			r.emitItems(openRecords, startCount, startMillis)
+		} else if (findLastItemEntry(segment) > startCount || segment.EndMillis > startMillis) && segment.Start.EntryCount < endCount {
+			r.emitItems(r.readRecords(segment), startCount, startMillis)
 		}
 	}
 }
@@ -253,8 +258,8 @@ func findLastItemEntry(segment history.Segment) uint64 {
 	return segment.End.EntryCount
 }
 
-// emitItems emits the items of the entries after startCount, up to the cursor.
-func (r *eventReader) emitItems(records []history.Record, startCount uint64) {
+// emitItems emits the items of the entries after startCount or startMillis, up to the cursor.
+func (r *eventReader) emitItems(records []history.Record, startCount uint64, startMillis int64) {
 	type countedEvent struct {
 		entryCount uint64
 		Event
@@ -262,7 +267,7 @@ func (r *eventReader) emitItems(records []history.Record, startCount uint64) {
 	var events []countedEvent
 	for _, record := range records {
 		for _, item := range record.Items {
-			if item.EntryCount > startCount && item.EntryCount <= r.cursor.EntryCount {
+			if (item.EntryCount > startCount || item.TimeMillis > startMillis) && item.EntryCount <= r.cursor.EntryCount {
 				event := Event{Shard: r.archive.id, Cursor: r.getEventCursor(), Event: item.BuildEvent(record.Account)}
 				note, _ := r.findNote(noteKey{item.EntryCount, record.Account, item.Reference})
 				event.setNote(note)

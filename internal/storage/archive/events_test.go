@@ -153,32 +153,38 @@ func TestCursorBeforeTheStartOfItsTimelineIsRefused(t *testing.T) {
 	}
 }
 
+// depositCash makes count deposits of amount on shard 0, each in an entry of its own.
+func (c *testCluster) depositCash(amount, count byte) {
+	for number := range count {
+		c.applyBatch(0, func(b *ledger.Batch) {
+			b.Append(&op.Deposit{Account: testPayer, Reference: ledger.Reference{amount, number}, Amount: int64(amount), Class: payword.Cash})
+		})
+	}
+}
+
+func (c *testCluster) countEventsByAmount(directory string) map[int64]int {
+	counts := map[int64]int{}
+	for _, event := range testutil.Must(c.listEvents(directory, EventCursor{})) {
+		counts[event.Amount]++
+	}
+	return counts
+}
+
 func TestEventsHaveTheDepositsOfDisksThatReturnAfterARestore(t *testing.T) {
 	c, directory := newTestCluster(t, 1), t.TempDir()
 	c.upgradeShards()
-	deposit := func(first, count byte) {
-		for number := range count {
-			c.applyBatch(0, func(b *ledger.Batch) {
-				b.Append(&op.Deposit{Account: testPayer, Reference: ledger.Reference{first + number}, Amount: int64(first), Class: payword.Cash})
-			})
-		}
-	}
-	deposit(1, 1)
+	c.depositCash(1, 1)
 	c.backUp(directory)
-	deposit(10, 5)
+	c.depositCash(10, 5)
 	earlierKeepers, earlierShards := c.keepers, c.shards
 	c.restore(directory, RestoreOptions{})
-	deposit(100, 20)
+	c.depositCash(100, 20)
 	c.backUp(directory)
 
 	c.keepers, c.shards, c.restoreID = earlierKeepers, earlierShards, ""
 	c.dropRecords()
 	c.backUp(directory)
-	counts := map[int64]int{}
-	for _, event := range testutil.Must(c.listEvents(directory, EventCursor{})) {
-		counts[event.Amount]++
-	}
-	if counts[1] != 1 || counts[10] != 5 {
+	if counts := c.countEventsByAmount(directory); counts[1] != 1 || counts[10] != 5 {
 		t.Errorf("the events have the counts %v by amount, expected 1 of the archived deposit and 5 of those that only the earlier disks had", counts)
 	}
 }

@@ -165,7 +165,7 @@ func (w *Writer) startTimeline(ctx context.Context, source Source, shard *shardA
 	var refusal error
 	err = source.ReadSnapshot(ctx, shard.id, func(position ledger.Position, input io.Reader) error {
 		// The source would answer an error with a request to another broker.
-		if refusal = w.checkRollback(shard, position); refusal != nil {
+		if next.followsRollback, refusal = w.checkRollback(shard, position); refusal != nil {
 			return nil
 		}
 		if err := w.editManifest(markIncomplete); err != nil {

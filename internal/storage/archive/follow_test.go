@@ -126,3 +126,22 @@ func TestStoppedBackupHasTheLatestNames(t *testing.T) {
 		testutil.RequireEqual(t, "HasOutdatedNames", c.restore(directory, RestoreOptions{}).HasOutdatedNames, false)
 	})
 }
+
+func TestEventsHaveTheDepositsAfterAnAcceptedRollback(t *testing.T) {
+	c, directory := newTestCluster(t, 1), t.TempDir()
+	c.upgradeShards()
+	c.depositCash(1, 1)
+	rollBack := c.captureDisks()
+	c.depositCash(100, 40)
+	c.backUp(directory)
+	rollBack()
+	c.now = c.now.Add(time.Minute)
+	c.depositCash(10, 5)
+	c.updateArchive(directory, func(writer *Writer) {
+		writer.AcceptsRollback = true
+		testutil.RequireNoError(t, writer.Summarize(t.Context(), c))
+	})
+	if counts := c.countEventsByAmount(directory); counts[1] != 1 || counts[10] != 5 {
+		t.Errorf("the events have the counts %v by amount, expected 1 of the first deposit and 5 of those after the rollback", counts)
+	}
+}

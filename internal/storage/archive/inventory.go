@@ -22,9 +22,10 @@ type inventory struct {
 }
 
 type timelineRecord struct {
-	Number    uint64           `json:"number"`
-	End       ledger.Position  `json:"end"`
-	Snapshots []snapshotRecord `json:"snapshots"`
+	Number          uint64           `json:"number"`
+	End             ledger.Position  `json:"end"`
+	Snapshots       []snapshotRecord `json:"snapshots"`
+	FollowsRollback bool             `json:"follows_rollback,omitempty"`
 }
 
 type snapshotRecord struct {
@@ -43,7 +44,7 @@ func (s *shardArchive) editInventory(edit func()) error {
 	edit()
 	content := inventory{Owner: s.getOwner(), RetainedFrom: s.retainedFrom}
 	for _, t := range s.timelines {
-		record := timelineRecord{Number: t.number, End: t.end}
+		record := timelineRecord{Number: t.number, End: t.end, FollowsRollback: t.followsRollback}
 		for _, file := range s.snapshots {
 			if file.timeline == t {
 				record.Snapshots = append(record.Snapshots, file.snapshotRecord)
@@ -78,7 +79,7 @@ func (s *shardArchive) loadInventory() error {
 		if path := t.log.FindContradiction(record.End); path != "" {
 			return s.describeForeignFile(path, "another shard, cluster or restore")
 		}
-		t.end = record.End
+		t.end, t.followsRollback = record.End, record.FollowsRollback
 		t.extend(t.log.End())
 		s.timelines = append(s.timelines, t)
 		for _, snapshot := range record.Snapshots {

@@ -1,8 +1,10 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -44,6 +46,9 @@ func (w *Writer) NewMonitoringHandler() http.Handler {
 		func(report *ShardReport) int { return len(report.Damage) })
 	mux := http.NewServeMux()
 	httpserver.AddMonitoringRoutes(mux, registry, func() (string, error) {
+		if slices.ContainsFunc(w.shards, func(shard *shardArchive) bool { return shard.currentAsOf.Load() == 0 }) {
+			return "", errors.New("a shard has not been fetched since the backup started")
+		}
 		if lag := w.measureLag(); lag > maxReadyLag {
 			return "", fmt.Errorf("the archive is %v behind, expected at most %v", lag.Round(time.Second), maxReadyLag)
 		}

@@ -87,6 +87,8 @@ type timeline struct {
 	log       *feed.Log
 	// end is the last position that was durable. A damaged log ends before it.
 	end ledger.Position
+	// followsRollback is true if the timeline repeats entry counts of the previous one within a generation.
+	followsRollback bool
 }
 
 func (s *shardArchive) openTimeline(number uint64) (t *timeline, err error) {
