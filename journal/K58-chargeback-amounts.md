@@ -23,6 +23,7 @@ A chain that is opened while a lot waits gets a tag in three spare bits of its e
   now marks that cash. It also removes the exchange for which the model's bound had been widened, and that allowance is gone from the model.
 - The seeded comparison with open chains found four mistakes in the first version. A later chain used up deposits that an earlier one then needed. A refund repaid debt before the
   correction that had been waiting for it. An earlier correction gave way to a later chargeback. A deposit repaid the debt for escrow before the debt for spent credit.
+- The model, at 1,500 seeds, found that the first of those repairs let a waiting correction take earnings. It had counted a new deposit that repaid debt as credit that stood in for the escrow.
 
 ## What remains
 

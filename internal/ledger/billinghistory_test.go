@@ -134,3 +134,18 @@ func TestCancelledMonthsOfVersion3AreNotChargedBack(t *testing.T) {
 	d.applyOperation(february)
 	expectEqual(t, "balance", d.getBalance(payer), protocol.Balance{})
 }
+
+func TestDepositThatRepaysDebtLetsNoWaitingCorrectionTakeEarnings(t *testing.T) {
+	a := newOracleAccount(newOracleFixture(t), 0)
+	for _, step := range []billingStep{{"deposit", payword.Cash, 50}, {"use", payword.Cash, 50}, {"adjust", payword.Cash, 100}} {
+		a.sendStep(step)
+	}
+	terms := a.escrowAmount(100, 1)
+	for _, step := range []billingStep{{"adjust", payword.Cash, -100}, {"chargeback", payword.Cash, 0}, {"adjust", payword.Cash, 50}} {
+		a.sendStep(step)
+	}
+	source := newOracleAccount(a.fixture, 70)
+	a.redeemChain(source.openChain(a.account, 1), 1, true)
+	a.redeemChain(terms, 1, true)
+	expectEqual(t, "balance", a.getBalance(a.account), protocol.Balance{Cash: 70, Earned: 70})
+}

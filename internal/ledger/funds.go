@@ -170,17 +170,24 @@ func (s *Shard) useUnclaimedDeposits(row *accountRow, class payword.Class, amoun
 		}
 	}
 	used := min(amount, max(0, funds.getDeposits(&row.value, class)-dueSum))
-	if funds.addDeposits(class, -used); dueSum > 0 {
-		s.recordLaterUse(row, class, used)
+	if dueSum == 0 {
+		funds.addDeposits(class, -used)
+		return
 	}
+	// Deposits outside escrow have paid for good. For the rest, other credit has stood in for the escrow.
+	outsideEscrow := max(0, funds.getDeposits(&row.value, class)-s.readEarlierEscrow(row, funds, class))
+	funds.addDeposits(class, -used)
+	s.recordLaterUse(row, class, max(0, used-outsideEscrow))
 }
 
 // recordSettlement updates the funds for a chain of which tokens worth consumed were redeemed.
 func (s *Shard) recordSettlement(row *accountRow, record *escrowRecord, consumed int64) {
 	funds := s.editFunds(row)
-	isLater := s.chargeSettledChain(row, funds, record, consumed)
 	if record.class == payword.Promo {
 		funds.promoEscrow -= record.value()
+	}
+	isLater := s.chargeSettledChain(row, funds, record, consumed)
+	if record.class == payword.Promo {
 		s.reduceExpiringLots(funds, consumed, func(lot *lot) bool { return !isLater || lot.isDue == 0 && !s.isOverdue(lot) })
 	}
 }
