@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -36,7 +37,7 @@ type billingHistory struct {
 	// firstNumber and lastNumber are indexes of billingRecords plus 1, or 0.
 	firstNumber, lastNumber uint32
 	recordCount             uint32
-	// chargebackLotNumber is the index plus 1 of the lot of the latest chargeback, or 0.
+	// chargebackLotNumber is the index plus 1 of the lot of the latest chargeback that has no record, or 0.
 	chargebackLotNumber uint32
 }
 
@@ -44,7 +45,7 @@ type billingKind uint8
 
 // The numbers are part of the snapshot format.
 const (
-	// billingAddition adds an amount, which is negative for a correction, and 0 after a chargeback.
+	// billingAddition adds an amount, which is negative for a correction.
 	billingAddition billingKind = iota
 	// billingTopUp raises the deposits to a level, and billingLowering lowers them to it.
 	billingTopUp
@@ -55,13 +56,14 @@ const (
 type billingRecord struct {
 	// use preceded the operation.
 	use, amount int64
+	// fingerprint is that of the reference or, if isChargedBack is 1, the index plus 1 of the chargeback's lot.
 	fingerprint uint64
 	// nextNumber continues the list of the history, or that of state.freeBillingRecordNumber.
 	nextNumber uint32
 	// day counts from the Unix epoch.
-	day  uint16
-	kind billingKind
-	_    uint8
+	day           uint16
+	kind          billingKind
+	isChargedBack uint8
 }
 
 func computeFingerprint(reference Reference) uint64 { return binary.LittleEndian.Uint64(reference[8:]) }
@@ -97,10 +99,16 @@ func (r replayState) computeFall(later replayState) int64 {
 }
 
 func (h *billingHistory) replayRecords(records []*billingRecord) replayState {
+	return h.replayUpToChargeback(records, math.MaxUint64)
+}
+
+// replayUpToChargeback omits only the deposits whose chargebacks have a lot number of at most lastLotNumber.
+func (h *billingHistory) replayUpToChargeback(records []*billingRecord, lastLotNumber uint64) replayState {
 	replayed := replayState{deposits: h.baseDeposits}
 	for _, record := range records {
-		replayed.applyUse(record.use)
-		replayed.applyOperation(record)
+		if replayed.applyUse(record.use); record.isChargedBack == 0 || record.fingerprint > lastLotNumber {
+			replayed.applyOperation(record)
+		}
 	}
 	replayed.applyUse(h.use)
 	return replayed
@@ -126,7 +134,9 @@ func (s *Shard) listBillingRecords(history *billingHistory) []*billingRecord {
 
 // findBillingRecord returns the record of the operation with reference, or nil.
 func findBillingRecord(records []*billingRecord, reference Reference) *billingRecord {
-	if index := slices.IndexFunc(records, func(record *billingRecord) bool { return record.fingerprint == computeFingerprint(reference) }); index >= 0 {
+	if index := slices.IndexFunc(records, func(record *billingRecord) bool {
+		return record.isChargedBack == 0 && record.fingerprint == computeFingerprint(reference)
+	}); index >= 0 {
 		return records[index]
 	}
 	return nil
@@ -238,9 +248,13 @@ func (s *Shard) dropFirstBillingRecord(history *billingHistory) {
 	record, replayed := s.billingRecords.editRow(&s.versions, number-1), replayState{deposits: history.baseDeposits}
 	replayed.applyUse(record.use)
 	found := replayed.deposits
-	replayed.applyOperation(record)
+	if record.isChargedBack == 0 {
+		replayed.applyOperation(record)
+	} else {
+		history.chargebackLotNumber = uint32(record.fingerprint)
+	}
 	overlap := max(0, found-replayed.deposits)
-	if record.kind == billingTopUp {
+	if record.kind == billingTopUp && record.isChargedBack == 0 {
 		overlap = min(found, record.amount)
 	}
 	history.baseDeposits, history.droppedOverlap = replayed.deposits, min(history.droppedOverlap+overlap, MaxAmount)
@@ -250,6 +264,11 @@ func (s *Shard) dropFirstBillingRecord(history *billingHistory) {
 
 // checkBillingHistoryStructure verifies that each list of records ends, and has its stated length.
 func (s *state) checkBillingHistoryStructure() error {
+	for index := range s.billingRecords.rowCount {
+		if record := s.billingRecords.readRow(index); record.isChargedBack != 0 && record.fingerprint-1 >= uint64(s.lots.rowCount) {
+			return fmt.Errorf("billing record %d refers to lot number %d of %d", index, record.fingerprint, s.lots.rowCount)
+		}
+	}
 	var linkedCount uint32
 	measureList := func(number uint32) (length, lastNumber uint32) {
 		for ; number != 0 && number <= s.billingRecords.rowCount && linkedCount <= s.billingRecords.rowCount; number = s.billingRecords.readRow(number - 1).nextNumber {

@@ -149,3 +149,22 @@ func TestDepositThatRepaysDebtLetsNoWaitingCorrectionTakeEarnings(t *testing.T) 
 	a.redeemChain(terms, 1, true)
 	expectEqual(t, "balance", a.getBalance(a.account), protocol.Balance{Cash: 70, Earned: 70})
 }
+
+func TestAwaitedUseIsBookedUnderTheChargebackOfItsDeposit(t *testing.T) {
+	for _, isJanuaryFirst := range []bool{false, true} {
+		a := newOracleAccount(newOracleFixture(t), 0)
+		january := a.depositDisputable(payword.Cash, 50)
+		a.sendStep(billingStep{"use", payword.Cash, 50})
+		february := a.depositDisputable(payword.Cash, 300)
+		terms := a.escrowAmount(300, 1)
+		if a.adjustDeposits(payword.Cash, -300); isJanuaryFirst {
+			a.applyOperation(january)
+		}
+		a.expectReclaim(february, 0, op.Reclaim{Pending: 300})
+		a.expectReclaim(january, 50, op.Reclaim{})
+		a.expectReclaim(february, 0, op.Reclaim{Pending: 300})
+		a.redeemChain(terms, 1, true)
+		a.expectReclaim(january, 50, op.Reclaim{})
+		a.expectReclaim(february, 300, op.Reclaim{})
+	}
+}

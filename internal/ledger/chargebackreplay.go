@@ -1,10 +1,10 @@
 package ledger
 
 import (
+	"maps"
 	"math"
 	"slices"
 
-	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 )
 
@@ -41,7 +41,7 @@ func (s *Shard) replayChargeback(row *accountRow, record *depositRecord, referen
 		}
 	}
 	number := s.insertLot(reference, added)
-	if history.chargebackLotNumber = number; added.taken > 0 {
+	if added.taken > 0 {
 		number = 0 // The operation has its event.
 	}
 	if s.collectLots(row, class, number); shortfall > 0 {
@@ -56,9 +56,11 @@ func (s *Shard) replayChargeback(row *accountRow, record *depositRecord, referen
 func (s *Shard) omitDeposit(row *accountRow, history *billingHistory, record *depositRecord, reference Reference) (amount, shortfall int64) {
 	records, wasRecorded := s.listBillingRecords(history), record.flags&flagInBillingHistory != 0
 	before, own := history.replayRecords(records), findBillingRecord(records, reference)
-	if own != nil {
-		own.kind, own.amount = billingAddition, 0
+	// The caller inserts the next lot.
+	if lotNumber := s.lots.rowCount + 1; own != nil {
+		own.isChargedBack, own.fingerprint = 1, uint64(lotNumber)
 	} else {
+		history.chargebackLotNumber = lotNumber
 		known := unrecordedDeposit{amount: record.credited, unusedLimit: record.credited}
 		if !wasRecorded {
 			known = s.deductEarlierLists(row, record, reference)
@@ -102,37 +104,67 @@ func (s *Shard) recordLateUse(row *accountRow, lotRow *keyedRow[lot], amount int
 	}
 	s.updateBillingHistory(lotRow.value.accountIndex, lotRow.value.class)
 	records := s.listBillingRecords(history)
-	before := history.replayRecords(records)
+	shares := history.divideLateUse(records, convertRecord(records, lotRow.key, amount))
 	if record := findBillingRecord(records, lotRow.key); record != nil {
 		record.convertToUse(amount)
 	}
-	after := history.replayRecords(records)
-	if history.deposits = after.deposits; history.chargebackLotNumber != 0 {
-		chargeback, owed := s.lots.editRow(&s.versions, history.chargebackLotNumber-1), before.computeFall(after)
-		chargeback.value.taken += owed
-		s.takeCredit(row, owed, Event{Class: chargeback.value.class, Reference: chargeback.key, Operator: s.operators[chargeback.value.operatorIndex]})
+	history.deposits = history.replayRecords(records).deposits
+	for _, lotNumber := range slices.Sorted(maps.Keys(shares)) {
+		chargeback := s.lots.editRow(&s.versions, lotNumber-1)
+		chargeback.value.taken += shares[lotNumber]
+		s.takeCredit(row, shares[lotNumber], Event{Class: chargeback.value.class, Reference: chargeback.key, Operator: s.operators[chargeback.value.operatorIndex]})
 	}
+}
+
+// convertRecord returns a copy of records in which billingRecord.convertToUse has changed the one with reference, if any.
+func convertRecord(records []*billingRecord, reference Reference, amount int64) []*billingRecord {
+	converted := slices.Clone(records)
+	if index := slices.Index(records, findBillingRecord(records, reference)); index >= 0 {
+		converted[index] = new(*records[index])
+		converted[index].convertToUse(amount)
+	}
+	return converted
+}
+
+// divideLateUse returns, by lot number, what each chargeback would have taken more if its history had been converted.
+func (h *billingHistory) divideLateUse(records, converted []*billingRecord) map[uint32]int64 {
+	var lotNumbers []uint32
+	for _, record := range records {
+		if record.isChargedBack != 0 {
+			lotNumbers = append(lotNumbers, uint32(record.fingerprint))
+		}
+	}
+	slices.Sort(lotNumbers)
+	shares, total, divided := map[uint32]int64{}, h.replayRecords(records).computeFall(h.replayRecords(converted)), int64(0)
+	addShare := func(lotNumber uint32, lastLotNumber uint64) {
+		if fall := min(total, h.replayUpToChargeback(records, lastLotNumber).computeFall(h.replayUpToChargeback(converted, lastLotNumber))); fall > divided {
+			shares[lotNumber], divided = fall-divided, fall
+		}
+	}
+	if h.chargebackLotNumber != 0 {
+		addShare(h.chargebackLotNumber, 0)
+	}
+	for index := 0; index < len(lotNumbers) && divided < total; index++ {
+		addShare(lotNumbers[index], uint64(lotNumbers[index]))
+	}
+	return shares
 }
 
 // computeAwaitedUse returns the most that recordLateUse can still add to the lot at lotIndex.
 func (s *Shard) computeAwaitedUse(lotIndex uint32) int64 {
-	if s.version < op.Version4 {
-		return 0
-	}
 	chargeback := &s.lots.readRow(lotIndex).value
 	row := s.accounts.readRow(chargeback.accountIndex)
 	stored := s.findBillingHistory(row, chargeback.class)
-	if stored == nil || stored.chargebackLotNumber != lotIndex+1 {
+	if stored == nil || chargeback.cause != causeChargeback {
 		return 0
 	}
 	history, records := *stored, s.listBillingRecords(stored)
 	history.use += history.deposits
-	before := history.replayRecords(records)
+	converted := records
 	for _, lotRow := range s.listLots(s.editFunds(row), chargeback.class) {
-		if index := slices.Index(records, findBillingRecord(records, lotRow.key)); index >= 0 && lotRow.value.cause != causeChargeback {
-			records[index] = new(*records[index])
-			records[index].convertToUse(lotRow.value.remaining)
+		if lotRow.value.cause != causeChargeback {
+			converted = convertRecord(converted, lotRow.key, lotRow.value.remaining)
 		}
 	}
-	return before.computeFall(history.replayRecords(records))
+	return history.divideLateUse(records, converted)[lotIndex+1]
 }
