@@ -87,8 +87,8 @@ func TestRefundOfChargedBackCashIsNeitherDepositNorEarnings(t *testing.T) {
 	a := newOracleAccount(newOracleFixture(t), 0)
 	a.sendStep(billingStep{"deposit", payword.Cash, 100})
 	terms := a.escrowAmount(100, 1)
-	a.fundAccount(a.account, payword.Allowance, 100)
 	a.sendStep(billingStep{"chargeback", payword.Cash, 0})
+	a.fundAccount(a.account, payword.Allowance, 100)
 	a.redeemChain(terms, 0, true)
 	a.adjustDeposits(payword.Cash, -100)
 	a.applyOperation(&op.PayInvoice{Account: a.account, Reference: a.makeReference(), Amount: 100})
@@ -166,5 +166,17 @@ func TestAwaitedUseIsBookedUnderTheChargebackOfItsDeposit(t *testing.T) {
 		a.redeemChain(terms, 1, true)
 		a.expectReclaim(january, 50, op.Reclaim{})
 		a.expectReclaim(february, 300, op.Reclaim{})
+	}
+}
+
+func TestChargebackOfCashInEscrowTakesAllowanceOnlyForRedeemedTokens(t *testing.T) {
+	for tokenCount := range uint16(3) {
+		a := newOracleAccount(newOracleFixture(t), 0)
+		chargeback, terms := a.depositDisputable(payword.Cash, 100), a.escrowAmount(50, 2)
+		a.fundAccount(a.account, payword.Allowance, 100)
+		a.expectReclaim(chargeback, 0, op.Reclaim{Pending: 100})
+		a.redeemChain(terms, tokenCount, true)
+		a.expectReclaim(chargeback, 100, op.Reclaim{})
+		expectEqual(t, "balance", a.getBalance(a.account), protocol.Balance{Allowance: 100 - 50*int64(tokenCount)})
 	}
 }

@@ -28,13 +28,13 @@ func (s *Shard) replayChargeback(row *accountRow, record *depositRecord, referen
 	amount, shortfall := s.omitDeposit(row, history, record, reference)
 	inEscrow := max(0, min(amount, s.measureDeposits(row, class, history))-*row.value.available.Of(class))
 	added := lot{taken: amount, shortfall: shortfall, accountIndex: record.accountIndex, class: class, cause: causeChargeback, isDue: 1}
-	if class == payword.Allowance {
-		// Taking cash for an allowance in escrow would turn earnings into allowance at the refund.
+	if class == payword.Allowance || row.value.available.Allowance+row.value.allowanceEscrow > 0 {
+		// Taking one class for the escrow of the other would exchange them at the refund.
 		added.taken, added.remaining = amount-inEscrow, inEscrow
 	}
 	s.ensureFunds(record.accountIndex)
 	event := Event{Class: class, Reference: reference, Operator: s.operator, Note: s.text}
-	if s.takeCredit(row, added.taken, event); class == payword.Cash && inEscrow > 0 {
+	if s.takeCredit(row, added.taken, event); inEscrow > added.remaining {
 		history.chargedBack += inEscrow
 		for _, earlier := range s.listLots(s.editFunds(row), class) {
 			earlier.value.precedesChargeback = 1
