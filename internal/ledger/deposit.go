@@ -87,15 +87,18 @@ func (s *Shard) checkRepeat(operation op.Referenced, expected *depositRecord, re
 	return protocol.CodeOK, true
 }
 
-// IsKnownRepeat reports whether request can have no effect because its reference has been used, or charged back.
-// That never changes, so a stale state is enough.
+// IsKnownRepeat reports whether request can have no effect, because its outcome is stored, or its reference
+// has been used or charged back. A later state does not undo that, so a stale one is enough.
 func (s *Shard) IsKnownRepeat(request *op.Request) bool {
+	s.lockWithScratch()
+	defer s.unlockWithScratch()
+	if s.hasStoredOutcome(request) {
+		return true
+	}
 	key, hasKey := op.FindReferenceKey(request.Operation)
 	if !hasKey || key.Table != op.TableDeposits {
 		return false
 	}
-	s.lockWithScratch()
-	defer s.unlockWithScratch()
 	s.lookup = request.SpillLookup
 	record, found, _ := s.deposits.findRow(s, key)
 	_, isChargeback := request.Operation.(*op.ChargeBack)

@@ -92,6 +92,7 @@ func (s *simulation) stepDecideWrite() {
 	s.acknowledged[new(op.GetWriteOutcome).Definition()] = true
 	if s.random.IntN(2) == 0 {
 		expected, request.WriteScope = code, op.WriteScope{Group: [16]byte{0, 4}, EntryCount: s.applyRead(0, &op.GetEntryCount{}).Number}
+		request.WriteScope.EarlierEntryCount = request.WriteScope.EntryCount
 	} else if !isDecided {
 		expected, s.decisions[request.WriteID] = code, code
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/ledger/op"
@@ -116,6 +117,23 @@ func (s *state) readRefusal(scope op.WriteScope, index uint8) protocol.Code {
 	return protocol.CodeOK
 }
 
+// mayFollowOwnRepeat reports whether an equal write was decided between the two entry counts of scope.
+func (s *state) mayFollowOwnRepeat(scope op.WriteScope, index uint8) bool {
+	applied, _ := s.appliedWrites.findInMemory(scope.Group)
+	refused, _ := s.refusedWrites.findInMemory(buildRefusalKey(scope.Group, index))
+	isBetween := func(entryNumber uint64) bool {
+		return scope.EarlierEntryCount < entryNumber && entryNumber <= scope.EntryCount
+	}
+	return isBetween(applied.firstEntryNumber) || isBetween(refused.entryNumber)
+}
+
+// hasStoredOutcome reports whether executeWriteOnce would skip the operation of request.
+func (s *state) hasStoredOutcome(request *op.Request) bool {
+	scope, index := cmp.Or(request.WriteScope, op.WriteScope{Group: request.WriteID.Group}), request.WriteID.Index
+	applied := s.readAppliedGroup(scope)
+	return request.Operation.Definition().Outcomes == op.StoreAllOutcomes && applied.writes.hasIndex(index) || s.readRefusal(scope, index) != protocol.CodeOK
+}
+
 // executeWriteOnce executes operation, unless the outcome of another copy is stored.
 func (s *Shard) executeWriteOnce(operation op.Operation, result *Result) protocol.Code {
 	definition, scope, index := operation.Definition(), s.writeScope, s.writeID.Index
@@ -125,6 +143,9 @@ func (s *Shard) executeWriteOnce(operation op.Operation, result *Result) protoco
 	}
 	if code := s.readRefusal(scope, index); code != protocol.CodeOK {
 		return code
+	}
+	if s.mayFollowOwnRepeat(scope, index) {
+		return protocol.CodeUnavailable
 	}
 	code := handlers[definition.Kind](s, operation, result)
 	if code == protocol.CodeOK && storesSuccess {

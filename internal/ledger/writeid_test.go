@@ -69,6 +69,7 @@ var callForms = map[string]func(f *fixture, group Reference, operation op.Operat
 	},
 	"no call ID": func(f *fixture, _ Reference, operation op.Operation) *op.Request {
 		scope := op.WriteScope{Group: op.HashReference(string(codec.Append(nil, operation))), EntryCount: f.shards[0].Read(&op.GetEntryCount{}).Number}
+		scope.EarlierEntryCount = scope.EntryCount
 		return &op.Request{Operation: operation, WriteID: op.WriteID{Group: f.makeReference(), Index: 7}, WriteScope: scope}
 	},
 }
@@ -127,6 +128,7 @@ func TestLateItemOfAnEarlierCallDoesNotSuppressANewCall(t *testing.T) {
 	f.upgradeShards()
 	beginCall := func() func(index uint8, account payword.AccountID) {
 		group, scope := f.makeReference(), op.WriteScope{Group: [16]byte{1}, EntryCount: f.shards[0].Read(&op.GetEntryCount{}).Number}
+		scope.EarlierEntryCount = scope.EntryCount
 		return func(index uint8, account payword.AccountID) {
 			request := op.Request{Operation: &op.SetFrozen{Account: account, Frozen: true}, WriteID: op.WriteID{Group: group, Index: index}, WriteScope: scope}
 			f.applyBatch(0, func(b *Batch) { b.AppendRequest(&request) })
@@ -139,4 +141,21 @@ func TestLateItemOfAnEarlierCallDoesNotSuppressANewCall(t *testing.T) {
 	sendEarlier(1, payee)
 	sendLater(0, payer)
 	expectEqual(t, "Frozen", f.shards[0].Account(payer).Frozen, true)
+}
+
+func TestWriteWhoseEntryCountMayFollowItsRepeatIsNotExecuted(t *testing.T) {
+	for _, write := range []op.Operation{&op.SetFrozen{Account: payer}, &op.Erase{Account: payer}} {
+		f, buildAttempt := newOracleFixture(t), callForms["no call ID"]
+		send := func(request *op.Request) protocol.Code {
+			return f.applyBatch(0, func(b *Batch) { b.AppendRequest(request) }).Code
+		}
+		countAtArrival := f.shards[0].entryCount
+		send(buildAttempt(f, Reference{}, write))
+		f.applyOperation(&op.SetFrozen{Account: payer, Frozen: true})
+		late, other := buildAttempt(f, Reference{}, write), buildAttempt(f, Reference{}, &op.SetBillAmount{Account: payer})
+		late.WriteScope.EarlierEntryCount, other.WriteScope.EarlierEntryCount = countAtArrival, countAtArrival
+		expectEqual(t, "code after a slow read", send(late), protocol.CodeUnavailable)
+		expectEqual(t, "Frozen", f.shards[0].Account(payer).Frozen, true)
+		expectEqual(t, "code of another write after a slow read", send(other), protocol.CodeOK)
+	}
 }

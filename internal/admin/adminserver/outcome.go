@@ -6,8 +6,10 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
+	"maps"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/base/codec"
@@ -21,6 +23,34 @@ import (
 
 // clusterShard stores the outcomes of the writes that concern no account.
 const clusterShard = 0
+
+// minCallerTimeout is the least time for which a caller without a call ID waits before it repeats a call.
+const minCallerTimeout = 500 * time.Millisecond
+
+// arrival is in the context of a request. Its entryCounts, by shard, were read before its time.
+type arrival struct {
+	time        time.Time
+	entryCounts map[uint16]uint64
+}
+
+type arrivalKey struct{}
+
+func (s *Server) recordArrival(ctx context.Context) context.Context {
+	s.entryCountMutex.Lock()
+	defer s.entryCountMutex.Unlock()
+	return context.WithValue(ctx, arrivalKey{}, arrival{time.Now(), s.entryCounts})
+}
+
+func (s *Server) recordEntryCounts(outcomes map[uint16]op.Outcome) {
+	s.entryCountMutex.Lock()
+	defer s.entryCountMutex.Unlock()
+	entryCounts := map[uint16]uint64{}
+	maps.Copy(entryCounts, s.entryCounts)
+	for shard, outcome := range outcomes {
+		entryCounts[shard] = outcome.Number
+	}
+	s.entryCounts = entryCounts
+}
 
 // deriveWriteIDs returns equal IDs for the writes of two requests only if they have the same callID and operations.
 func deriveWriteIDs(writes []pendingWrite, callID string) []op.WriteID {
@@ -53,17 +83,24 @@ func (s *Server) identifyWrites(request *http.Request, writes []pendingWrite) *p
 	if failure != nil {
 		return failure
 	}
+	// A partition that delays the read also hides that the caller has closed its connection.
+	arrived, _ := ctx.Value(arrivalKey{}).(arrival)
+	isSlow := time.Since(arrived.time) > minCallerTimeout
+	s.recordEntryCounts(entryCounts)
 	for index, id := range deriveWriteIDs(writes, "") {
 		if outcome, found := entryCounts[writes[index].shard]; found {
-			writes[index].WriteScope = op.WriteScope{Group: id.Group, EntryCount: outcome.Number}
+			scope := op.WriteScope{Group: id.Group, EntryCount: outcome.Number, EarlierEntryCount: outcome.Number}
+			if isSlow {
+				scope.EarlierEntryCount = min(outcome.Number, arrived.entryCounts[writes[index].shard])
+			}
+			writes[index].WriteScope = scope
 		}
 	}
 	return nil
 }
 
 // readEntryCounts is readShards for a request without a call ID. It fails if the caller has closed its
-// connection by then, as it has for a request that waited in a paused broker. A caller that is still
-// connected has not repeated the call, so every repeat has a higher entry count.
+// connection by then, as it has for a request that waited in a paused broker.
 func (s *Server) readEntryCounts(ctx context.Context, writes []pendingWrite) (map[uint16]op.Outcome, *protocol.Error) {
 	outcomes, failure := s.readShards(ctx, writes)
 	if failure == nil && ctx.Err() != nil {

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -85,6 +86,9 @@ type Server struct {
 	// slots holds one element for each request in progress.
 	slots  chan struct{}
 	window sendWindow
+	// entryCounts has the last one read from each shard. It is replaced, never modified.
+	entryCounts     map[uint16]uint64
+	entryCountMutex sync.Mutex
 }
 
 // handler answers an authorized request. It passes the attributes of its write,
@@ -141,7 +145,7 @@ func New(options Options) (*Server, error) {
 	}
 	for _, next := range s.listRoutes() {
 		s.mux.HandleFunc(next.pattern, func(writer http.ResponseWriter, request *http.Request) {
-			response, failure := s.serveRoute(next, request)
+			response, failure := s.serveRoute(next, request.WithContext(s.recordArrival(request.Context())))
 			httpjson.WriteResponse(writer, response, failure)
 		})
 	}

@@ -92,11 +92,12 @@ func TestRepeatedWriteLeavesItsNoteOutOfTheLog(t *testing.T) {
 	owner, account, reference := newOfflinePipeline(createCluster(t)), payword.AccountID{1}, op.Reference{1}
 	for _, operation := range []op.Operation{
 		&op.Deposit{Account: account, Reference: reference, Amount: 5, Class: payword.Cash, Disputable: true}, &op.ChargeBack{Account: account, Reference: reference},
+		&op.SetBillAmount{Account: account, Name: []byte("personal")},
 	} {
 		for _, isFirst := range []bool{true, false} {
 			p := newProposal(owner)
 			p.shard, p.requests = owner.shards[0], []request{{handler: requestHandlers[op.TypeRequest]}}
-			p.addOperation(&p.requests[0], op.Request{Operation: operation, Note: []byte("personal")})
+			p.addOperation(&p.requests[0], op.Request{Operation: operation, Note: []byte("personal"), WriteID: op.WriteID{Group: reference}})
 			p.buildEntry()
 			testutil.RequireEqual(t, "note in the entry of "+operation.Definition().Name, bytes.Contains(p.entry, []byte("personal")), isFirst)
 			testutil.RequireNoError(t, p.shard.Ledger.Apply(p.entry, nil))

@@ -37,9 +37,12 @@ func decodeServiceRequest(p *proposal, r *request, c *codec.Codec) (demand, *pro
 
 func proposeServiceRequest(p *proposal, r *request) {
 	request := &p.operations[r.first]
-	// A repeat has no event for its note, which may have been erased.
-	if len(request.Note) > 0 && p.shard.Ledger.IsKnownRepeat(request) {
-		request.Note = nil
+	// A repeat does not use its note or its name, which may have been erased.
+	named, hasName := request.Operation.(*op.SetBillAmount)
+	if (hasName || len(request.Note) > 0) && p.shard.Ledger.IsKnownRepeat(request) {
+		if request.Note = nil; hasName {
+			named.Name = make([]byte, len(named.Name))
+		}
 	}
 	p.batch.AppendRequest(request)
 }

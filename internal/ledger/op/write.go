@@ -38,11 +38,14 @@ type WriteScope struct {
 	Group [16]byte
 	// EntryCount is the result of a GetEntryCount at the start of the attempt.
 	EntryCount uint64
+	// EarlierEntryCount is lower if that read was slow, so that the caller may have repeated the call before
+	// it. An equal write between the two counts may be that repeat, and yields protocol.CodeUnavailable.
+	EarlierEntryCount uint64
 }
 
 // Transcode implements the binary encoding.
 func (s *WriteScope) Transcode(c *codec.Codec) {
-	c.Fields(24).Array16(&s.Group).Uint64(&s.EntryCount).End()
+	c.Fields(32).Array16(&s.Group).Uint64(&s.EntryCount).Uint64(&s.EarlierEntryCount).End()
 }
 
 // SetWriteScope applies to the entry's later operations, up to the next SetWriteID.
