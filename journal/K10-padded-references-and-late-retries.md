@@ -24,3 +24,5 @@ of the deposits would be wrong: a refused spelling leaves a claim too, and would
 **Fix.** From version 4 it also keeps those of the last 24 hours, up to 262,144. Requests carry no expiry and memory is finite, so a limit remains.
 
 **Tests.** `TestPaddedReferenceOfTheOldestReleaseConflictsWithItsNumber` and `TestRecentWritesAreKeptForTheRetention`.
+
+`TestSignedReferenceOfTheOldestReleaseIsAmongTheCheckedForms` shows what remains, and is expected to fail.

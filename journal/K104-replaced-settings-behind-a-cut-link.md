@@ -12,3 +12,5 @@
 that it can serve. It cannot tell that from an outage of shard 0, during which it must serve.
 
 **Tests.** `TestBrokerThatCannotReadTheSettingsUsesNoReplacedPrice` and `TestBrokerCutOffFromTheSettingsShardFollowsAChange`.
+
+`TestGroupThatIsCutOffFromAChangeUsesNoReplacedPrice` shows what remains, and is expected to fail.

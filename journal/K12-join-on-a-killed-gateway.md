@@ -18,3 +18,5 @@ A viewer cannot send one. Each counts as an offer of its payer, and a tracker pa
 because a crashed payee looks like one that is cut off and holds tokens.
 
 **Test.** `TestJoinWhoseReplyAndGatewayAreLostStrandsNoEscrow`, with the uploaders on the lost gateway.
+
+`TestEscrowForACrashedPayeeReturnsWithinAnHour` shows what remains, and is expected to fail.

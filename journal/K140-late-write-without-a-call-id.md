@@ -12,3 +12,5 @@ two, it may be the repeat, so the ledger does not execute this one. A caller tha
 **What remains.** A request that the network delivers after its repeat, with its close delayed even more, looks like a new call. Only `Chunkpay-Call-Id` can tell them apart. Requiring it would break every caller of 0.4.0 that omits it.
 
 **Test.** `TestWriteWhoseEntryCountMayFollowItsRepeatIsNotExecuted`.
+
+`TestRequestWithoutACallIDThatArrivesAfterItsRepeatChangesNothing` shows what remains, and is expected to fail.

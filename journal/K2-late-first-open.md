@@ -13,3 +13,5 @@
 **Cost.** About 30 bytes for each name, and one lookup and one insertion for each client-named session.
 
 **Test.** `TestLateCopyOfAFirstOpenStartsNoEndedSession`.
+
+`TestCopyOfAFirstOpenAfterTheRetentionOpensNoChain` shows what remains, and is expected to fail.

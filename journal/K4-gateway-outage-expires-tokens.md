@@ -13,3 +13,5 @@
 **Cost.** Without a gateway, no chain is sealed and no session expires.
 
 **Tests.** `TestServingTimeCountsOnlyWhileAGatewayIsConnected` and `TestOutageOfAllGatewaysExpiresNoToken`.
+
+`TestServingTimeStopsWhileNoViewerCanReachARunningGateway` shows what remains, and is expected to fail.

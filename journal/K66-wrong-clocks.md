@@ -16,3 +16,5 @@ Clamping every entry to the last one's time was rejected, because one jump forwa
 **Cost.** More of billing's writes answer `unavailable` in the second after a broker's start. Promo does not expire while half of the members are unreachable, although it funds no new chain.
 
 **Tests.** `TestMinorityOfTheMembersNeitherReplacesNorConfirmsTheTime`, `TestUnconfirmedClockDatesNoBillingAndNoEntryBackwards` and `TestCertificatesAreCheckedByTheGivenClock`.
+
+`TestUnconfirmedClockDatesNoEntryForwards` shows what remains, and is expected to fail.

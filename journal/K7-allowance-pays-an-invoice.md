@@ -15,3 +15,5 @@ although its bill amount is 0. In the same way, 90% of an expiring gift outlives
 | Refuse earnings that come back to their payer | A third account defeats it, and honest peers do pay each other |
 
 Billing already chooses the amount of each row, so it can offer only the part of an invoice that earnings may pay. The fees make each round a loss, and `chunkpay rings` reports such groups.
+
+`TestAllowanceThatReturnsThroughASecondAccountPaysNoInvoice` shows what remains, and is expected to fail.

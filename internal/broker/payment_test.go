@@ -157,6 +157,7 @@ func testBadRequests(f *fixture) {
 	}{
 		{"deposit from a gateway", 0, &op.Request{Operation: &op.Deposit{Account: sender.id, Amount: 5, Class: payword.Cash}}, protocol.CodeForbidden},
 		{"settlement from a gateway", 0, &op.Request{Operation: &op.Deliver{}}, protocol.CodeForbidden},
+		{"command of release 0.3.0", 0, &removedCommand{}, protocol.CodeMalformed},
 		{"reply as a request", 0, &op.Outcome{}, protocol.CodeMalformed},
 		{"balance on another shard", 1, &protocol.GetBalance{}, protocol.CodeInvalidArgument},
 		{"open without chains", 0, &protocol.Open{Session: sender.session, Sequence: 9}, protocol.CodeInvalidArgument},
@@ -207,3 +208,8 @@ func TestAbandonedChainIsRefundedAfterItsWindows(t *testing.T) {
 	f.waitUntil("the payer is refunded", func() bool { return f.readBalance(payer) == protocol.Balance{Cash: initialFunds} })
 	f.redeem(payee, []payword.Redemption{chain.buildRedemption(1, false)}, protocol.CodeExpired)
 }
+
+// removedCommand has the message type of the commands of release 0.3.0.
+type removedCommand struct{ protocol.GetBalance }
+
+func (*removedCommand) Type() protocol.Type { return 64 }

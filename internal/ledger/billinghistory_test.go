@@ -180,3 +180,15 @@ func TestChargebackOfCashInEscrowTakesAllowanceOnlyForRedeemedTokens(t *testing.
 		expectEqual(t, "balance", a.getBalance(a.account), protocol.Balance{Allowance: 100 - 50*int64(tokenCount)})
 	}
 }
+
+func TestChargebackOfAnEarlierDepositReportsWhatALaterCorrectionMayHide(t *testing.T) {
+	f := newFixture(t, 1)
+	f.applyBatch(0, func(b *Batch) { b.Append(&op.Upgrade{Version: op.Version3}) })
+	d := f.startDevice(payer)
+	chargeback := d.depositDisputable(payword.Cash, 5000)
+	expectEqual(t, "code of the spend", d.spendCash(protocol.PurposeQuality, 5000).Code, protocol.CodeOK)
+	d.fundAccount(payer, payword.Cash, 5000)
+	d.upgradeShards()
+	d.adjustDeposits(payword.Cash, -5000)
+	d.expectReclaim(chargeback, 0, op.Reclaim{Shortfall: 5000})
+}

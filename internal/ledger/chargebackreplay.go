@@ -56,6 +56,7 @@ func (s *Shard) replayChargeback(row *accountRow, record *depositRecord, referen
 func (s *Shard) omitDeposit(row *accountRow, history *billingHistory, record *depositRecord, reference Reference) (amount, shortfall int64) {
 	records, wasRecorded := s.listBillingRecords(history), record.flags&flagInBillingHistory != 0
 	before, own := history.replayRecords(records), findBillingRecord(records, reference)
+	var unused int64
 	// The caller inserts the next lot.
 	if lotNumber := s.lots.rowCount + 1; own != nil {
 		own.isChargedBack, own.fingerprint = 1, uint64(lotNumber)
@@ -66,13 +67,17 @@ func (s *Shard) omitDeposit(row *accountRow, history *billingHistory, record *de
 			known = s.deductEarlierLists(row, record, reference)
 		}
 		overlap := min(known.amount, history.droppedOverlap)
-		unused := min(known.amount-overlap, known.unusedLimit, history.baseDeposits)
+		unused = min(known.amount-overlap, known.unusedLimit, history.baseDeposits)
 		history.droppedOverlap, history.baseDeposits = history.droppedOverlap-overlap, history.baseDeposits-unused
 		amount, shortfall = known.amount-overlap-unused+known.released, known.shortfall+overlap
 	}
 	after := history.replayRecords(records)
-	if history.deposits, amount = after.deposits, amount+before.computeFall(after); own == nil && wasRecorded {
+	fall := before.computeFall(after)
+	if history.deposits, amount = after.deposits, amount+fall; own == nil && wasRecorded {
 		shortfall = record.credited - amount
+	} else if record.class == payword.Cash {
+		// No list has the later deposits of cash, so unused is an upper bound, and what the records absorb of it may have been used.
+		shortfall += max(0, unused-fall)
 	}
 	return amount, shortfall
 }

@@ -22,6 +22,12 @@ type financeModel struct {
 	reclaims []op.Operation
 	// chargebacks has the unsent chargeback of each disputable deposit.
 	chargebacks []*op.ChargeBack
+	// isCash and precedesVersion4 are keyed by the reference of a disputable deposit.
+	isCash, precedesVersion4 map[Reference]bool
+	// exchanged bounds what a chargeback at op.Version3 can take twice, by paying for cash with allowance.
+	exchanged map[*modelAccount]int64
+	// hasVersion3Chargeback has the accounts to which exchanged applies.
+	hasVersion3Chargeback map[*modelAccount]bool
 	// isLaterChain has the chains that were opened while a correction or an expiry waited for escrow, and so may spend earnings first.
 	isLaterChain map[payword.ChainID]bool
 }
@@ -29,7 +35,8 @@ type financeModel struct {
 func (s *simulation) startFinanceModel() {
 	s.finance = financeModel{
 		holdings: map[payword.AccountID]*ClassAmounts{}, earnings: map[payword.AccountID]*ClassAmounts{}, expiring: map[Reference]*op.DepositExpiring{},
-		isLaterChain: map[payword.ChainID]bool{},
+		isLaterChain: map[payword.ChainID]bool{}, isCash: map[Reference]bool{}, precedesVersion4: map[Reference]bool{},
+		exchanged: map[*modelAccount]int64{}, hasVersion3Chargeback: map[*modelAccount]bool{},
 	}
 	for id := range s.accounts {
 		s.finance.holdings[id], s.finance.earnings[id] = new(ClassAmounts), new(ClassAmounts)
@@ -65,6 +72,9 @@ func (s *simulation) checkEvent(event *Event) {
 	event.ApplyTo(&change)
 	amount := change.Allowance + change.Promo + change.Cash + change.Escrow
 	*holdings += amount
+	if class == payword.Allowance && (event.Kind == EventDebtRepaid || event.Kind == EventChargedBack && s.finance.isCash[event.Reference]) {
+		s.finance.exchanged[s.accounts[event.Account]] += min(event.Amount, s.finance.holdings[event.Account].Cash)
+	}
 	switch event.Kind {
 	case EventEarned:
 		*earnings += amount
@@ -104,6 +114,8 @@ func (s *simulation) stepDeposit() {
 	}
 	if model.addCredit(deposit.Class, result.Amount); deposit.Disputable {
 		model.disputable += result.Amount
+		s.finance.isCash[deposit.Reference] = deposit.Class == payword.Cash
+		s.finance.precedesVersion4[deposit.Reference] = s.shards[s.findShard(deposit.Account)].version < op.Version4
 		s.finance.chargebacks = append(s.finance.chargebacks, &op.ChargeBack{Account: deposit.Account, Reference: deposit.Reference})
 	}
 }
@@ -114,8 +126,12 @@ func (s *simulation) stepChargeBack() {
 	}
 	chargeback := drawElement(s.random, s.finance.chargebacks)
 	s.finance.chargebacks = slices.DeleteFunc(s.finance.chargebacks, func(other *op.ChargeBack) bool { return other == chargeback })
-	if s.sendReclaim(chargeback); s.shards[s.findShard(chargeback.Account)].version < op.Version4 {
-		s.accounts[chargeback.Account].hasEarlyChargeback = true
+	s.sendReclaim(chargeback)
+	switch model, version := s.accounts[chargeback.Account], s.shards[s.findShard(chargeback.Account)].version; {
+	case version < op.Version3:
+		model.hasEarlyChargeback = true
+	case version == op.Version3:
+		s.finance.hasVersion3Chargeback[model] = true
 	}
 }
 
@@ -174,7 +190,7 @@ func (s *simulation) finishReclaims() {
 			expectEqual(s.t, "error of the record", codec.Decode(result.Record, &reclaim), nil)
 		}
 		expectEqual(s.t, "pending amount without escrow", reclaim.Pending, 0)
-		if _, isChargeback := operation.(*op.ChargeBack); isChargeback {
+		if chargeback, isChargeback := operation.(*op.ChargeBack); isChargeback && s.finance.precedesVersion4[chargeback.Reference] {
 			excused[model] += reclaim.Shortfall
 		}
 		if adjust, isAdjust := operation.(*op.Adjust); isAdjust {
@@ -186,7 +202,11 @@ func (s *simulation) finishReclaims() {
 		}
 	}
 	for _, model := range s.accounts {
-		if amount, maximum := reclaimed[model], model.disputable+model.adjustedUp; amount+excused[model] < model.disputable || amount > maximum && !model.hasEarlyChargeback {
+		amount, maximum := reclaimed[model], model.disputable+model.adjustedUp
+		if s.finance.hasVersion3Chargeback[model] {
+			maximum += s.finance.exchanged[model]
+		}
+		if amount+excused[model] < model.disputable || amount > maximum && !model.hasEarlyChargeback {
 			s.t.Errorf("corrections and chargebacks took %d, expected %d to %d", amount, model.disputable, maximum)
 		}
 	}

@@ -75,7 +75,10 @@ func TestChargebackTakesWhatItsOwnMonthUsed(t *testing.T) {
 }
 
 func TestChargebacksOfManyTopUpsLeaveNothing(t *testing.T) {
-	d := newEarningDevice(t, payword.Cash)
+	requireChargebacksOfManyTopUps(newEarningDevice(t, payword.Cash))
+}
+
+func requireChargebacksOfManyTopUps(d *device) {
 	var chargebacks []*op.ChargeBack
 	for index := range 3 * topUpCount {
 		if chargebacks = append(chargebacks, d.depositDisputable(payword.Allowance, 100_000)); index == 1 {
@@ -87,4 +90,15 @@ func TestChargebacksOfManyTopUpsLeaveNothing(t *testing.T) {
 		d.applyOperation(chargeback)
 	}
 	d.expectBalance(protocol.Balance{Cash: 900})
+}
+
+func TestChargebacksOfUnlistedTopUpsLeaveNothing(t *testing.T) {
+	f := newFixture(t, 2)
+	for shard := range f.shardCount() {
+		f.applyBatch(shard, func(b *Batch) { b.Append(&op.Upgrade{Version: op.Version3}) })
+	}
+	f.fundAccount(payee, payword.Cash, 1e6)
+	f.redeemChain(f.startDevice(payee).openChain(payer, 10), 10, true)
+	f.drainOutboxes()
+	requireChargebacksOfManyTopUps(f.startDevice(payer))
 }

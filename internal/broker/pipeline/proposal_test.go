@@ -2,6 +2,8 @@ package pipeline
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -103,4 +105,34 @@ func TestRepeatedWriteLeavesItsNoteOutOfTheLog(t *testing.T) {
 			testutil.RequireNoError(t, p.shard.Ledger.Apply(p.entry, nil))
 		}
 	}
+}
+
+func TestServingTimeStopsWhileNoViewerCanReachARunningGateway(t *testing.T) {
+	owner := newOfflinePipeline(createCluster(t))
+	owner.AcceptGateways()
+	// The gateway has no viewer, and sends only its heartbeats.
+	now, gateway := time.Now(), &connection{kind: kindGateway, requestsTracker: true}
+	gateway.receivedAt.Store(int64(now.Sub(processStart)))
+	owner.connections[gateway] = struct{}{}
+	var violation error
+	if owner.isReachableByViewers(now) {
+		violation = errors.New("serving time advances")
+	}
+	testutil.ExpectBug(t, "K4", violation)
+}
+
+func TestUnconfirmedClockDatesNoEntryForwards(t *testing.T) {
+	owner := newOfflinePipeline(createCluster(t))
+	owner.Clock = clusterclock.New(func() time.Time { return time.Now().Add(100 * 24 * time.Hour) })
+	applyOperations(t, owner, &op.Tick{})
+	p := newProposal(owner)
+	p.shard = owner.shards[0]
+	p.requests = append(p.requests, request{handler: requestHandlers[op.TypeRequest]})
+	p.addOperation(&p.requests[0], op.Request{Operation: &op.Tick{}})
+	p.buildEntry()
+	var violation error
+	if lead := time.Until(time.UnixMilli(testutil.Must(ledger.ReadEntryTime(p.entry)))); lead > time.Hour {
+		violation = fmt.Errorf("the entry is dated %v ahead", lead)
+	}
+	testutil.ExpectBug(t, "K66", violation)
 }

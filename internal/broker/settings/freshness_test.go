@@ -2,6 +2,7 @@ package settings
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"testing"
 	"testing/synctest"
@@ -14,12 +15,17 @@ import (
 	"github.com/novellastream/chunkpay/internal/config/authority"
 )
 
-func TestBrokerThatCannotReadTheSettingsUsesNoReplacedPrice(t *testing.T) {
+func createSingleBrokerCluster(t *testing.T) *config.Cluster {
 	cluster := config.NewCluster()
 	cluster.ShardCount, cluster.ReplicaCount, cluster.Origin.Address = 1, 1, "127.0.0.1:1"
 	cluster.Brokers = []config.Node{{ID: 1, Address: "127.0.0.1:2", AdminAddress: "127.0.0.1:3"}}
 	cluster.Gateways = []config.Node{{ID: 1, Address: "127.0.0.1:4", AdminAddress: "127.0.0.1:5"}}
 	testutil.RequireNoError(t, authority.CreateCluster(cluster, t.TempDir()))
+	return cluster
+}
+
+func TestBrokerThatCannotReadTheSettingsUsesNoReplacedPrice(t *testing.T) {
+	cluster := createSingleBrokerCluster(t)
 	synctest.Test(t, func(t *testing.T) {
 		var copies []Copy
 		var fallback fallbackState
@@ -59,5 +65,29 @@ func TestBrokerThatCannotReadTheSettingsUsesNoReplacedPrice(t *testing.T) {
 		copies = []Copy{buildCopy(300)}
 		copies[0].IsConfirmed = true
 		requirePrice("that another broker has confirmed", 1, 300)
+	})
+}
+
+func TestGroupThatIsCutOffFromAChangeUsesNoReplacedPrice(t *testing.T) {
+	cluster := createSingleBrokerCluster(t)
+	synctest.Test(t, func(t *testing.T) {
+		var replaced Copy // Every reachable broker has it.
+		store := testutil.Must(NewStore(Options{
+			Cluster: cluster, Logger: slog.New(slog.DiscardHandler), Clock: clusterclock.New(nil), Shard: shardstate.New(0, 1), OnChange: func() {},
+			ReadCopies: func(context.Context) []Copy { return []Copy{replaced} }, IsLeader: func() bool { return true },
+		}))
+		settings := *store.buildDefaultSettings()
+		settings.Revision, settings.Price = 1, 100
+		replaced = Copy{Stamp: 1, Record: encodeSettings(settings)}
+		var fallback fallbackState
+		for range 10 {
+			time.Sleep(pollInterval)
+			store.searchOtherCopies(t.Context(), &fallback, time.Now())
+		}
+		var violation error
+		if tariff, failure := store.GetTariff(); failure == nil {
+			violation = fmt.Errorf("the broker charges the unconfirmed price %d", tariff.Price)
+		}
+		testutil.ExpectBug(t, "K104", violation)
 	})
 }

@@ -1,0 +1,19 @@
+# K145: After the upgrade, the chargeback of a spent deposit took nothing and reported nothing
+
+**Found by** a tester, which is a model, who examined the fix of K58.
+
+**Symptom.** Under 0.4.0, a disputable deposit was spent and a mistaken one followed. After the upgrade and a correction of the mistake, the chargeback took 0, without a shortfall.
+
+**Cause.** Release 0.4 kept no list of cash deposits, so the chargeback assumes that the cash left at the upgrade was its own. The correction then seems to have taken it.
+
+**Fix.** That part is reported as `shortfall`. Taking it would charge twice in the usual case, a refund followed by a chargeback.
+
+**What remains.** The amount is still a lower bound, and the usual case now reports a shortfall although nothing is lost. Allowance reports none: its later top-ups are listed, and only an
+upward correction under 0.4.0 is not.
+
+**Test.** `TestChargebackOfAnEarlierDepositReportsWhatALaterCorrectionMayHide`.
+
+## The model
+
+Testers also found that the fix of K58 had loosened the model. It again excuses a shortfall only for deposits from before version 4, and bounds chargebacks at version 3.
+One dependence remains: to exempt a chain from the check that earnings are never taken, it asks the ledger whether a correction was waiting at the chain's open.
