@@ -110,7 +110,7 @@ describe("a page's loading", { skip: findSkipReason("chrome"), concurrency: 4 },
       text
         .replace("<Period", `<BaseURL>${viewer.cdn.url}/thumbnails/</BaseURL>$&`)
         .replace("</Period>", `${thumbnails}$&`);
-    await publishTitle(site.cluster, "thumbnails", { form: "short", edits });
+    await publishTitle(site.cluster, "thumbnails", { form: "short", edits, flags: ["--playlist", "main.mpd"] });
     await (
       await viewer.open(browser)
     ).waitUntil("it plays or fails", ({ currentTime, errors }) => currentTime > 0.1 || errors.length > 0);

@@ -6,7 +6,7 @@ import { findSkipReason, launchBrowser } from "./browser.js";
 import { waitUntil } from "./cluster.js";
 import { GatewayProxy } from "./site/gateway-proxy.js";
 import { Site } from "./site/site.js";
-import { HEIGHTS, HIGH_ESTIMATE, publishTitle } from "./site/titles.js";
+import { HEIGHTS, publishTitle } from "./site/titles.js";
 
 const [CASH, QUALITY_PRICE] = [1_000_000, 1000];
 /** Longer than one attempt on a wallet. */
@@ -278,8 +278,10 @@ describe("the wallets of a browser", { skip: findSkipReason("chrome"), concurren
 
   test("two tabs of one account earn in one swarm, and one buys premium for both from those earnings", async (t) => {
     const device = await createDevice(t, { form: "ladder", flags: ["--premium", "media_2.m3u8"] });
-    const tabs = [await openUploader(device, HIGH_ESTIMATE), await openUploader(device, HIGH_ESTIMATE)];
-    const payerConfig = { title: device.account, isFunded: true, bufferSeconds: 10, ...HIGH_ESTIMATE };
+    // Viewers trade only within a rendition, so all keep to the best free one.
+    const config = { hlsConfig: { startLevel: 1, minAutoBitrate: 1_000_000 } };
+    const tabs = [await openUploader(device, config), await openUploader(device, config)];
+    const payerConfig = { title: device.account, isFunded: true, bufferSeconds: 10, ...config };
     const payers = await Promise.all([0, 1].map(async () => (await site.createViewer(payerConfig)).open(browser)));
     const sumEarnings = () => tabs[0].state.statistics.earned + tabs[1].state.statistics.earned;
     await tabs[0].waitUntil("the tabs have earned the price", () => sumEarnings() >= QUALITY_PRICE);
