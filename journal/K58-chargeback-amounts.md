@@ -38,3 +38,6 @@ A monthly subscriber with disputable deposits takes about 280 bytes after six mo
 `TestAllShortSequencesMatchTheOracle` compares all 84,624 sequences of six operations that start with a deposit, from six kinds and the possible chargebacks for each class, after every step.
 Three seeded tests compare longer ones: with both classes, with refunded chains, and with a partly redeemed chain. The last two passed with 150,000 accounts each.
 `billinghistory_test.go` covers waiting lots, dropped records and deposits of version 3.
+
+Long runs of the model found two more cases in which a waiting correction took earnings: after a deposit had repaid debt, and after an invoice had received earnings that
+turned out to have paid for use. See `TestDepositThatRepaysDebtLetsNoWaitingCorrectionTakeEarnings` and `TestInvoiceLeavesEarningsThatMayHavePaidWhileACorrectionWaits`.

@@ -192,3 +192,16 @@ func TestChargebackOfAnEarlierDepositReportsWhatALaterCorrectionMayHide(t *testi
 	d.adjustDeposits(payword.Cash, -5000)
 	d.expectReclaim(chargeback, 0, op.Reclaim{Shortfall: 5000})
 }
+
+func TestInvoiceLeavesEarningsThatMayHavePaidWhileACorrectionWaits(t *testing.T) {
+	a := newOracleAccount(newOracleFixture(t), 5000)
+	a.fundAccount(a.account, payword.Cash, 10000)
+	refunded, used := a.escrowAmount(2500, 2), a.escrowAmount(2500, 2)
+	correction := &op.Adjust{Account: a.account, Reference: a.makeReference(), Class: payword.Cash, Amount: -5000}
+	a.expectReclaim(correction, 0, op.Reclaim{Pending: 5000})
+	expectEqual(t, "code of the spend", a.spendCash(protocol.PurposeQuality, 5000).Code, protocol.CodeOK)
+	a.closeChain(refunded, 0)
+	expectEqual(t, "paid amount", a.applyOperation(&op.PayInvoice{Account: a.account, Reference: a.makeReference(), Amount: 5000}).Amount, 0)
+	a.closeChain(used, 2)
+	a.expectReclaim(correction, -5000, op.Reclaim{})
+}

@@ -116,7 +116,12 @@ func (s *Shard) payInvoice(invoice *op.PayInvoice, result *Result) protocol.Code
 	}
 	if account.available.Cash > 0 {
 		funds := s.ensureFunds(accountIndex)
-		record.credited = min(invoice.Amount, account.available.Cash, funds.getHoldings(account, payword.Cash)-funds.cashDeposits)
+		earnings := funds.getHoldings(account, payword.Cash) - funds.cashDeposits
+		if later := s.findLaterFunds(row, payword.Cash); later != nil {
+			// These earnings may yet have to pay for later.use.
+			earnings -= min(earnings, later.use, s.sumDueLots(funds, payword.Cash))
+		}
+		record.credited = min(invoice.Amount, account.available.Cash, earnings)
 	}
 	// An invoice that receives nothing is recorded too, or a delayed copy could take later earnings.
 	s.storeRecord(invoice, accountIndex, record)
