@@ -24,7 +24,7 @@ type dialAttempt struct {
 	// TLSDialer uses it and tcpTimeout, and leaves the address that has accepted in address.
 	address, fallbackAddress string
 	tcpTimeout               time.Duration
-	// A TLSDialer tries linkHost, that of the failing link, last, and sets host to the one that has accepted.
+	// A TLSDialer tries linkHost, that of the failing link, last, and sets host to the one that has accepted, or else to the last that it has tried.
 	linkHost, host string
 	// timeout limits the dial and its login.
 	timeout   time.Duration

@@ -185,6 +185,9 @@ func (n *connection) replaceLink(ctx context.Context, checksLedger bool) time.Du
 	if failure.isSlow && !n.isLoggedIn() {
 		// The other dial is still waiting, so the cause is overload rather than one host.
 		return drawJitteredDelay(replacementBackoff.limit, 0)
+	} else if failure.isSlow && attempt.host != "" && attempt.host == attempt.linkHost {
+		// There is no other host, and a proxy accepts such a dial in a congestion, which its handshake prolongs.
+		return drawJitteredDelay(replacementBackoff.limit, 0)
 	} else if failure.isSlow {
 		ceiling := replacementBackoff.findCeiling(n.replacer.pacer.failureCount)
 		if !failure.isAccepted {

@@ -11,20 +11,32 @@ import (
 )
 
 func configureSocket(_, _ string, socket syscall.RawConn) error {
-	return socket.Control(func(fd uintptr) { rawsocket.ConfigureRetransmissions(int(fd), protocol.CongestedIdleTimeout) })
+	return socket.Control(func(fd uintptr) { rawsocket.LimitRetransmissionDelay(int(fd), protocol.CongestedIdleTimeout) })
+}
+
+// useDescriptor calls use, unless the socket is closed or has no descriptor.
+func (w *webSocket) useDescriptor(use func(fd int)) {
+	if socket, ok := w.socket.(syscall.Conn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { use(int(fd)) })
+		}
+	}
 }
 
 func (w *webSocket) readQueueDelay() (delay time.Duration) {
-	socket, ok := w.socket.(syscall.Conn)
-	if !ok {
-		return 0
-	}
-	if raw, err := socket.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { // A closed socket has no delay.
-			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				delay = time.Duration(info.Rtt-min(info.Min_rtt, info.Rtt)) * time.Microsecond
-			}
-		})
-	}
+	w.useDescriptor(func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			delay = time.Duration(info.Rtt-min(info.Min_rtt, info.Rtt)) * time.Microsecond
+		}
+	})
 	return delay
+}
+
+func (w *webSocket) adjustRetransmissionLimit() {
+	w.useDescriptor(func(fd int) { w.hasRaisedLimit = rawsocket.AdjustRetransmissionLimit(fd, w.hasRaisedLimit) })
+}
+
+// limitOrphanRetransmissions precedes the close. The kernel would otherwise keep sending to a dead host for minutes.
+func (w *webSocket) limitOrphanRetransmissions() {
+	w.useDescriptor(func(fd int) { _ = rawsocket.SetUserTimeout(fd, 0) })
 }

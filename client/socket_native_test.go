@@ -78,3 +78,21 @@ func TestSpeculativeDialsSkipTheHostOfTheLink(t *testing.T) {
 		testutil.RequireEqual(t, "host", result.host, expectedHost)
 	}
 }
+
+// A proxy accepts such dials in a congestion, and their handshakes would prolong it.
+func TestSpeculativeDialsToTheOnlyHostBackOffInFull(t *testing.T) {
+	for linkHost, isFrequent := range map[string]bool{"only:1": false, "other:1": true} {
+		runSimulated(t, func(t *testing.T, f *fixture) {
+			client := f.startClient("alice")
+			requireBalanceRead(t, client)
+			client.mutex.Lock()
+			defer client.mutex.Unlock()
+			client.connection.link.host, client.config.Dialer = linkHost, &TLSDialer{
+				LookupHost: func(context.Context, string) ([]string, error) { return []string{"only"}, nil },
+				DialTCP:    func(ctx context.Context, _, _ string) (net.Conn, error) { return nil, sleep.For(ctx, time.Hour) },
+			}
+			delay := client.connection.replaceLink(t.Context(), false)
+			testutil.RequireEqual(t, "the dials are frequent with a link to "+linkHost, delay <= findRetryLimit(unacceptedDialPackets), isFrequent)
+		})
+	}
+}

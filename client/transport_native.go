@@ -60,7 +60,7 @@ func dialGateway(ctx context.Context, dialer Dialer, attempt *dialAttempt) (Conn
 		return dialer.Dial(ctx, attempt.address)
 	}
 	dialed := tlsDialer.connectAny(ctx, attempt)
-	if dialed.err != nil {
+	if attempt.host = dialed.host; dialed.err != nil {
 		return nil, dialed.err
 	}
 	tlsDialer.recordHost(dialed.host) // A later dial prefers even a fallback that has lost.
@@ -115,6 +115,8 @@ type webSocket struct {
 	upgradeOnce sync.Once
 	reader      io.Reader
 	upgradeErr  error
+	// hasRaisedLimit is the state of adjustRetransmissionLimit, which only ReadFrame calls.
+	hasRaisedLimit bool
 }
 
 // upgrade performs the WebSocket handshake unless that is done, with frame in the request
@@ -155,6 +157,7 @@ func (w *webSocket) ReadFrame() ([]byte, error) {
 		if _, err := io.ReadFull(w.reader, payload); err != nil {
 			return nil, err
 		}
+		w.adjustRetransmissionLimit()
 		switch {
 		case header.OpCode == ws.OpClose:
 			status, reason := ws.ParseCloseFrameData(payload)
@@ -195,7 +198,10 @@ func (w *webSocket) writeMasked(frame ws.Frame) error {
 
 // Close omits the closing handshakes of WebSocket and TLS, which could block.
 // Every message states its length, so a truncation is detected without them.
-func (w *webSocket) Close() error { return w.socket.Close() }
+func (w *webSocket) Close() error {
+	w.limitOrphanRetransmissions()
+	return w.socket.Close()
+}
 
 // FetchDirectory returns a source that downloads the directory from baseURL, such
 // as "https://gateway.example.com". tlsConfig may be nil. See CacheDirectory.

@@ -23,20 +23,25 @@ Each cell is the time after the fault until 95% of the viewers were served, in o
 | No limit, and that pause | 110 s | 100 s | 170 s | |
 | That, and a backlog's pause of up to 100 s instead of 55 s | 150 s | 150 s | Over 220 s | |
 | No limit, the pause of pairing, and a share that always follows a queue of 20 ms | 120 s | 120 s behind nginx | 0 s, 0 s | Collapsed; not finished |
-| **No limit, the pause of pairing, and a surge that is throttled from a queue of 50 ms** | 110 s; 100 s behind HAProxy | 110 s behind nginx | 0 s, 0 s; 10 s behind HAProxy | 0 s, 150 s, 170 s |
+| No limit, the pause of pairing, and a surge that is throttled from a queue of 50 ms | 110 s; 100 s behind HAProxy | 110 s behind nginx | 0 s, 0 s; 10 s behind HAProxy | 0 s, 150 s, 170 s |
 
-**The limit is gone.** An adaptive one would have kept the quick recovery from a short outage, but it learns of a queue only from the first acknowledgement, and drained the queue about 20 s later.
+[The documentation](../docs/overload.md#tests) has the final figures.
+
+**The limit is 16 s, and rises with the measured round trip.** It becomes four times TCP's own timeout once that is longer. TCP learns of a queue only from the first acknowledgement, so the starting value matters.
+With 4 s the queue drained about 20 s later than without a limit, and with 8 s a queue of 20 s behind nginx still held 5 s when the run was stopped, 140 s after the fault. With 16 s it drained as fast as without one.
+Having no limit was tried in full and dropped. A total cut then left redemptions waiting for 15 s, and two runs with a short queue took 192 and 196 s, on a host whose load was above 200 at their end.
+A gateway raises the limit only in its event loop, so connections with TLS 1.2, and those of a proxy, keep 16 s.
 
 **Pairing pauses for longer.** Once the queue had drained, connected viewers used the whole spare budget to replace their pairs, while the joiners waited.
 
 **A surge is throttled before the queue forms.** A quiet connection retransmits after 200 ms. From that round trip on, the copies fill the queue even if no joiner is admitted, and it drains only once every viewer has had one exchange, a minute later.
 The probes' limit of 350 ms was therefore too late, and acting on the first saturated sample did not help either. A fixed limit of 150 ms or 100 ms lost 2 of 3 runs, and would have throttled a distant audience.
 The gateway now compares the fastest answer of a sample with the usual fastest one, without its own polling delay. Only a queue that all viewers share raises that figure.
-It is ignored for 2 minutes after saturation, where it slowed the return of the joiners.
+It is watched for 2 minutes after it has throttled, since one run collapsed when the share had just returned to 100%. It is ignored for 2 minutes after saturation, where it slowed the return of the joiners.
 
 ## Cost
 
-- After an outage, a connection stalls for up to as long again, as a browser's always has. [The documentation](../docs/overload.md#tests) has the figures for a total cut, whose latency goal is now marked as expected to fail.
+- After an outage, a connection resumes within 16 s instead of 4 s. The p99 of redemptions 5 to 15 s after a total cut rose from 0.2 s to 7 s, so that goal is marked as expected to fail.
 - A native viewer with a reply after 3 s or more and a queue on its path forms no new pair for up to 4 minutes, and the origin serves it meanwhile.
 - A join wave that exceeds the network waits for admission earlier. During a surge, each process sends 8 or more probes a second.
 
@@ -46,5 +51,5 @@ A burst that takes the queue past 200 ms within one second still fills it. It th
 
 ## Tests
 
-`TestShortCongestionBehindALongQueue` runs in CI, and `TestCongestionEnds` has queues of 10 and 20 s. The parts have `TestRetransmissionsBackOffInFull`, `TestLongQueuePausesPairingForLonger`,
+`TestShortCongestionBehindALongQueue` runs in CI, and `TestCongestionEnds` has queues of 10 and 20 s. The parts have `TestRetransmissionLimitExceedsAMeasuredRoundTrip`, `TestLongQueuePausesPairingForLonger`,
 `TestOnlyADelayOfAllViewersIsAQueue` and `TestShortQueueThrottlesOnlyASurge`.

@@ -132,7 +132,7 @@ func TestConnectionsOutlastATotalCut(t *testing.T) {
 		handshakeCount := f.countAnsweredSYNs() - initialCount
 		line := f.finishBench()
 		line.checkRecovery(faultEnd, 0.99, 45)
-		line.expectedMissCause = "TCP backs off for as long as the cut has lasted"
+		line.expectedMissCause = "TCP retransmits only every 16 s"
 		// The opens include those of joiners, whose connections are new.
 		line.checkP99(measure.RedeemLatency, faultEnd+5, faultEnd+5+windowSeconds)
 		if t.Logf("the service has accepted %d connections", handshakeCount); handshakeCount > viewerCount/2 {

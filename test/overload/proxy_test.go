@@ -45,7 +45,7 @@ func (f *fixture) writeProxyFile(prefix, name, suffix string) (path string) {
 		Replace(string(testutil.Must(os.ReadFile(filepath.Join("../../deploy", name)))))
 	// The comments of a recipe prescribe its sysctls.
 	for _, setting := range regexp.MustCompile(`net\.ipv4\.\w+=\d+`).FindAllString(recipe, -1) {
-		f.runCommand("ip netns exec %s sysctl %s", f.service, setting)
+		f.runCommand("ip netns exec %s sysctl --ignore %s", f.service, setting)
 	}
 	testutil.RequireNoError(f.t, os.WriteFile(path, []byte(prefix+recipe+suffix), 0o600))
 	return path

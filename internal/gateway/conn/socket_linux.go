@@ -76,7 +76,7 @@ func ConfigureListener(_, _ string, raw syscall.RawConn) (err error) {
 	controlErr := raw.Control(func(fd uintptr) {
 		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_DEFER_ACCEPT, deferSeconds)
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_SYNCNT, synAckRetryCount) // A kernel that lacks it keeps its default.
-		rawsocket.ConfigureRetransmissions(int(fd), protocol.CongestedIdleTimeout)
+		rawsocket.LimitRetransmissionDelay(int(fd), protocol.CongestedIdleTimeout)
 	})
 	return errors.Join(err, controlErr)
 }

@@ -27,9 +27,11 @@ type loopStream struct {
 	queue []byte
 	// failed is true once nothing more can be sent: the viewer has closed its end,
 	// or a record has been dropped.
-	failed    bool
-	session   tlsrecord.Session
-	webSocket hub.WebSocket
+	failed bool
+	// hasRaisedLimit is the state of rawsocket.AdjustRetransmissionLimit.
+	hasRaisedLimit bool
+	session        tlsrecord.Session
+	webSocket      hub.WebSocket
 	// listener holds a slot for the stream until it is closed.
 	listener *limitListener
 	// anonymousSocket holds the stream's lease until the login, and is then nil.
@@ -42,6 +44,9 @@ func (s *loopStream) handleEvents(events uint32) {
 	}
 	if events&^unix.EPOLLOUT == 0 || s.webSocket.IsClosed() {
 		return
+	}
+	if s.hasRaisedLimit || s.webSocket.IsHubCongested() {
+		s.hasRaisedLimit = rawsocket.AdjustRetransmissionLimit(s.fd, s.hasRaisedLimit)
 	}
 	input := s.driver.input[:]
 	offset := copy(input, s.partial)

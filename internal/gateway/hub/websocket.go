@@ -82,6 +82,9 @@ func (w *WebSocket) IsClosed() bool { return w.viewer.closed }
 // IsPinged reports whether the viewer has sent nothing since the last Ping.
 func (w *WebSocket) IsPinged() bool { return w.viewer.pinged }
 
+// IsHubCongested is Hub.IsCongested for a caller that holds the mutex.
+func (w *WebSocket) IsHubCongested() bool { return w.hub.now < w.hub.prober.congestedUntil }
+
 // PrefetchAccount requests the memory, outside w, that ReceiveBytes will read.
 func (w *WebSocket) PrefetchAccount() { prefetch.Value(w.viewer.account) }
 
