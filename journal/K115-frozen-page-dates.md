@@ -4,7 +4,9 @@ A tester, which is a model, found it on 0.4.0. All brokers restarted, and the fi
 
 The leader dates each page of frozen accounts, and a gateway ignores a page that is older than the one it has. The first pages were dated before the brokers had agreed on the time, so they hid every page of the next hour.
 
-A gateway now counts a page as no later than its arrival. For a clock that is behind, the leader sends its pages again once the brokers agree on the time.
+A date that is more than a second ahead of the gateway's clock now hides no later page. For a clock that is behind, the leader sends its pages again once the brokers agree on the time.
 Ordering pages by log position would need no clock, but a gateway of 0.4.0 would then ignore the pages of one release during an upgrade.
+
+The first fix dated such a page at its arrival. A second tester, also a model, showed that a gateway whose own clock had stepped back then ignored a freeze (`TestPageIsAppliedAfterTheGatewaysClockHasSteppedBack`).
 
 `TestPageFromAClockThatIsAheadDoesNotHideLaterOnes` fails without the fix, and the tester's script passes on the real programs. The case of a clock that is behind was not run.

@@ -51,7 +51,7 @@ func (s *Server) readOwnState() readiness.OwnState {
 		State: readiness.State{
 			IsReady:          hasKeys && !s.draining.Load() && s.withdrawal.Load() == nil && s.router.Metadata() != nil,
 			ServedShardCount: servedCount, Occupancy: occupancy, IsCongested: isCongested,
-			KeysDigest: keys.Digest, KeysAge: time.Since(keys.FetchedAt),
+			KeysDigest: keys.DocumentDigest, UsableKeysDigest: keys.Digest, KeysAge: time.Since(keys.FetchedAt),
 		},
 		LacksShards: servedCount < int(s.shardCount), LacksKeys: !hasKeys, HasKeyFetchFailed: keys.HasFetchFailed,
 	}

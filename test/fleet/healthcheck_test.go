@@ -29,6 +29,28 @@ func startEchoHost(t *testing.T, checkStatus int) *host {
 	return &host{address: server.Listener.Addr().String()}
 }
 
+func TestNginxLeavesAHostThatStopsAfterItsCheck(t *testing.T) {
+	t.Parallel()
+	path, stopping := publishtest.RequireProgram(t, "nginx"), httptest.NewUnstartedServer(nil)
+	stopping.Config.Handler = http.HandlerFunc(func(http.ResponseWriter, *http.Request) { stopping.Listener.Close() })
+	stopping.Start()
+	defer stopping.Close()
+	p := startPool(t)
+	p.startProxy(path, wrapNginxHTTP(readRecipe("nginx.conf")), &host{address: stopping.Listener.Addr().String()}, startEchoHost(t, http.StatusOK))
+	p.requireEchoes()
+}
+
+func (p *pool) requireEchoes() {
+	transport := &http.Transport{TLSClientConfig: testutil.Must(p.Config.LoadViewerTLS()), DisableKeepAlives: true}
+	viewer := &http.Client{Timeout: testTimeout, Transport: transport}
+	for range 6 {
+		response, err := viewer.Post("https://"+p.Config.GatewayPool.Address+"/v1/open?query", "text/plain", strings.NewReader(" body"))
+		testutil.RequireNoError(p.t, err)
+		testutil.RequireEqual(p.t, "echo", string(testutil.Must(io.ReadAll(response.Body))), "/v1/open?query body")
+		testutil.RequireNoError(p.t, response.Body.Close())
+	}
+}
+
 func TestHTTPProxiesAvoidAHungHost(t *testing.T) {
 	t.Parallel()
 	for program, configuration := range map[string]string{"nginx": wrapNginxHTTP(readRecipe("nginx.conf")), "caddy": readCaddyRecipe()} {
@@ -45,14 +67,7 @@ func TestHTTPProxiesAvoidAHungHost(t *testing.T) {
 				p := startPool(t)
 				p.startProxy(path, configuration, first, second)
 				time.Sleep(3 * time.Second) // Every periodic check has had its result.
-				transport := &http.Transport{TLSClientConfig: testutil.Must(p.Config.LoadViewerTLS()), DisableKeepAlives: true}
-				viewer := &http.Client{Timeout: testTimeout, Transport: transport}
-				for range 6 {
-					response, err := viewer.Post("https://"+p.Config.GatewayPool.Address+"/v1/open?query", "text/plain", strings.NewReader(" body"))
-					testutil.RequireNoError(t, err)
-					testutil.RequireEqual(t, "echo", string(testutil.Must(io.ReadAll(response.Body))), "/v1/open?query body")
-					testutil.RequireNoError(t, response.Body.Close())
-				}
+				p.requireEchoes()
 			})
 		}
 	}

@@ -13,6 +13,9 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
+// maxPageClockSkew is how far the date of a page may be ahead of the gateway's clock.
+const maxPageClockSkew = time.Second
+
 // frozenPage is the latest wire.FrozenPage of one number.
 type frozenPage struct {
 	readAtMillis int64
@@ -85,10 +88,13 @@ func (a *accessPolicy) handleFrozenPage(message protocol.RawMessage) error {
 		return nil
 	}
 	a.joinContinuations(&received)
-	// A page with a date in the future would make the gateway ignore later ones until that date.
-	previous, page := a.frozenPages[received.Number], frozenPage{readAtMillis: min(received.ReadAtMillis, a.hub.wallTime.UnixMilli())}
+	previous, page := a.frozenPages[received.Number], frozenPage{readAtMillis: received.ReadAtMillis}
 	if page.readAtMillis < previous.readAtMillis {
 		return nil
+	}
+	if page.readAtMillis > a.hub.wallTime.Add(maxPageClockSkew).UnixMilli() {
+		// One of the two clocks is wrong, so this date must not hide the next page.
+		page.readAtMillis = 0
 	}
 	if len(received.Accounts) > 0 {
 		page.accounts = make(map[payword.AccountID]struct{}, len(received.Accounts))

@@ -141,3 +141,16 @@ func TestPageFromAClockThatIsAheadDoesNotHideLaterOnes(t *testing.T) {
 		alice.expectPeersEnabled(false)
 	})
 }
+
+func TestPageIsAppliedAfterTheGatewaysClockHasSteppedBack(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		id, alice := deriveTestAccount("alice"), f.joinSwarm("alice")
+		// The previous page arrived while the clock was a minute later.
+		f.access.frozenPages[wire.FindFrozenPage(id, f.ShardCount)] = frozenPage{readAtMillis: time.Now().Add(time.Minute).UnixMilli()}
+		publisher := tracker.NewFrozenPublisher(f.fleet.services[0])
+		publisher.PublishShard(id.Shard(f.ShardCount), f.ShardCount, []payword.AccountID{id}, time.Now().Add(time.Minute+time.Second))
+		publisher.SendPages()
+		f.fleet.deliverItems()
+		alice.expectPeersEnabled(false)
+	})
+}

@@ -37,7 +37,9 @@ type State struct {
 	Occupancy float64 `json:"occupancy"`
 	// IsCongested is true if the gateway has recently been slow to answer, or turns new viewers away.
 	IsCongested bool `json:"congested"`
-	// KeysDigest identifies the login keys, and KeysAge is the time since they were fetched.
+	// UsableKeysDigest identifies the login keys in any order. A host of release 0.4 omits it.
+	UsableKeysDigest string `json:"usable_keys_digest"`
+	// KeysDigest identifies their document, and KeysAge is the time since it was fetched.
 	KeysDigest string        `json:"keys_digest"`
 	KeysAge    time.Duration `json:"keys_age_ns"`
 }
@@ -58,13 +60,17 @@ const (
 	CauseLoginKeys Cause = "login_keys"
 )
 
+func (s State) hasSameKeys(other State) bool {
+	return s.KeysDigest == other.KeysDigest || s.UsableKeysDigest != "" && s.UsableKeysDigest == other.UsableKeysDigest
+}
+
 // findCause returns what other can serve, and own cannot.
 func (own OwnState) findCause(other State) Cause {
 	switch {
 	case !other.IsReady || other.Occupancy > maxAlternateOccupancy:
 	case other.ServedShardCount > own.ServedShardCount:
 		return CauseLedger
-	case own.LacksKeys, own.HasKeyFetchFailed && other.KeysDigest != own.KeysDigest && other.KeysAge < own.KeysAge && other.ServedShardCount == own.ServedShardCount:
+	case own.LacksKeys, own.HasKeyFetchFailed && !own.hasSameKeys(other) && other.KeysAge < own.KeysAge && other.ServedShardCount == own.ServedShardCount:
 		return CauseLoginKeys
 	}
 	return NoCause
