@@ -41,3 +41,9 @@ Three seeded tests compare longer ones: with both classes, with refunded chains,
 
 Long runs of the model found two more cases in which a waiting correction took earnings: after a deposit had repaid debt, and after an invoice had received earnings that
 turned out to have paid for use. See `TestDepositThatRepaysDebtLetsNoWaitingCorrectionTakeEarnings` and `TestInvoiceLeavesEarningsThatMayHavePaidWhileACorrectionWaits`.
+
+## What remains
+
+In 2 of 1,500 seeds of the model, corrections and chargebacks together take more than the account's deposits, by 0.2% and 0.7%. Both accounts have chargebacks, at version 4, of allowance from
+versions 1 or 2 that was lowered at version 2. The cause has not been found, so it is not proven that only such accounts are affected.
+`TestChargebacksAfterAnUpgradeTakeNoMoreThanTheDeposits` runs the two seeds, and is expected to fail.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -179,8 +180,8 @@ func (s *simulation) stepPayInvoice() {
 }
 
 // finishReclaims subtracts from the model what each reclaim reports once no escrow is left,
-// and every disputable deposit is charged back.
-func (s *simulation) finishReclaims() {
+// and every disputable deposit is charged back. excess is not nil if they took too much from an account.
+func (s *simulation) finishReclaims() (excess error) {
 	// excused is what chargebacks of deposits from before op.Version4 report as shortfall.
 	reclaimed, excused := map[*modelAccount]int64{}, map[*modelAccount]int64{}
 	for _, operation := range s.finance.reclaims {
@@ -206,8 +207,12 @@ func (s *simulation) finishReclaims() {
 		if s.finance.hasVersion3Chargeback[model] {
 			maximum += s.finance.exchanged[model]
 		}
-		if amount+excused[model] < model.disputable || amount > maximum && !model.hasEarlyChargeback {
-			s.t.Errorf("corrections and chargebacks took %d, expected %d to %d", amount, model.disputable, maximum)
+		violation := fmt.Errorf("corrections and chargebacks took %d, expected %d to %d", amount, model.disputable, maximum)
+		if amount+excused[model] < model.disputable {
+			s.t.Error(violation)
+		} else if amount > maximum && !model.hasEarlyChargeback {
+			excess = violation
 		}
 	}
+	return excess
 }

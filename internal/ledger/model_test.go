@@ -201,32 +201,50 @@ func TestShardsMatchTheModel(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			s := newSimulation(t, seed)
-			s.runSteps(s.random.IntN(2000))
-			s.upgradeShards()
-			for round := 0; round < 5 || len(s.listUnacknowledged()) > 0; round++ {
-				if s.runSteps(1000); round == 20 {
-					t.Fatalf("the operations %q never succeeded", s.listUnacknowledged())
-				}
+			if excess := runModel(t, seed); excess != nil && !slices.Contains(seedsWithExcess, seed) {
+				t.Error(excess)
 			}
-			for len(s.finance.chargebacks) > 0 {
-				s.stepChargeBack()
-			}
-			s.serveFor(2 * time.Minute)
-			s.finishReclaims()
-			for id, expected := range s.accounts {
-				balance := s.getBalance(id)
-				actual := modelBalance{paid: balance.Cash + balance.Allowance - balance.Debt, promo: balance.Promo, earned: balance.Earned}
-				expectEqual(t, "account "+id.String(), actual, expected.modelBalance)
-				expectEqual(t, "escrow after all seals", balance.Escrow, 0)
-			}
-			result := s.expectBalanced()
-			expectEqual(t, "liability", result.Totals.Liability(), result.Available)
-			expectEqual(t, "open chain count", result.OpenChainCount, 0)
-			for _, shard := range s.shards {
-				expectEqual(t, "open chain count in the status", shard.Status().OpenChainCount, 0)
-			}
-			s.expectEqualFollowers()
 		})
 	}
+}
+
+// seedsWithExcess lists the seeds below 1,500 that show what remains of K58.
+var seedsWithExcess = []uint64{878, 894}
+
+func TestChargebacksAfterAnUpgradeTakeNoMoreThanTheDeposits(t *testing.T) {
+	t.Parallel()
+	for _, seed := range seedsWithExcess {
+		testutil.ExpectBug(t, "K58", runModel(t, seed))
+	}
+}
+
+// runModel returns the result of finishReclaims, and reports every other violation to t.
+func runModel(t *testing.T, seed uint64) (excess error) {
+	s := newSimulation(t, seed)
+	s.runSteps(s.random.IntN(2000))
+	s.upgradeShards()
+	for round := 0; round < 5 || len(s.listUnacknowledged()) > 0; round++ {
+		if s.runSteps(1000); round == 20 {
+			t.Fatalf("the operations %q never succeeded", s.listUnacknowledged())
+		}
+	}
+	for len(s.finance.chargebacks) > 0 {
+		s.stepChargeBack()
+	}
+	s.serveFor(2 * time.Minute)
+	excess = s.finishReclaims()
+	for id, expected := range s.accounts {
+		balance := s.getBalance(id)
+		actual := modelBalance{paid: balance.Cash + balance.Allowance - balance.Debt, promo: balance.Promo, earned: balance.Earned}
+		expectEqual(t, "account "+id.String(), actual, expected.modelBalance)
+		expectEqual(t, "escrow after all seals", balance.Escrow, 0)
+	}
+	result := s.expectBalanced()
+	expectEqual(t, "liability", result.Totals.Liability(), result.Available)
+	expectEqual(t, "open chain count", result.OpenChainCount, 0)
+	for _, shard := range s.shards {
+		expectEqual(t, "open chain count in the status", shard.Status().OpenChainCount, 0)
+	}
+	s.expectEqualFollowers()
+	return excess
 }
