@@ -5,13 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
-	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/load/cluster"
@@ -84,20 +82,18 @@ func TestOverrideDatesItsLossBeforeTheLostWrites(t *testing.T) {
 	payer, _ := h.connectPair()
 	h.startSession(payer)
 	survivor := cluster.Broker(testutil.Must(h.admin.GetStatus(h.ctx)).Shards[0].Leader)
-	others := *h.Config
-	others.Brokers = slices.DeleteFunc(slices.Clone(others.Brokers), func(node config.Node) bool { return node.ID == survivor.ID })
-	testutil.RequireNoError(t, h.Pause(survivor))
-	// The paused leader receives this write, and appends it when it resumes.
+	for _, broker := range h.ListRole(config.RoleBroker) {
+		if broker != survivor {
+			testutil.RequireNoError(t, h.Kill(broker))
+		}
+	}
+	// From here on, the others could have acknowledged writes under a new leader. The old one
+	// appends this write before it notices that it has no majority.
+	lostAt := time.Now()
+	time.Sleep(10 * time.Millisecond)
 	ctx, cancel := context.WithTimeout(h.ctx, time.Second)
 	defer cancel()
-	_ = payer.Call(ctx, &protocol.StartSession{}, new(protocol.SessionStarted)) // Its outcome does not matter.
-	lostAt := time.Now()
-	results := testutil.Must(testutil.Must(adminclient.New(&others, "")).Deposit(h.ctx, []admin.Deposit{{Account: "alice", Amount: 1, Class: payword.Cash, Reference: "lost"}}))
-	testutil.RequireNoError(t, results[0].Err())
-	for _, node := range others.Brokers {
-		testutil.RequireNoError(t, h.Kill(cluster.Broker(node.ID)))
-	}
-	testutil.RequireNoError(t, h.Resume(survivor))
+	_ = payer.Call(ctx, &protocol.StartSession{}, new(protocol.SessionStarted)) // It cannot commit.
 
 	_, text, _ := strings.Cut(h.overrideShards(survivor), "Writes after ")
 	// A survivor that is still applying its log leaves the time to the audit.
@@ -108,7 +104,7 @@ func TestOverrideDatesItsLossBeforeTheLostWrites(t *testing.T) {
 		}
 		if lostAfter := audit.Losses[0].LostAfter; lostAfter.After(lostAt) || lostAt.Sub(lostAfter) > time.Minute ||
 			!strings.HasPrefix(text, lostAfter.Format(time.RFC3339Nano)) && !strings.HasPrefix(text, "the time that") {
-			t.Errorf("the loss is dated %v and printed as %q, expected just before the lost deposit of %v", lostAfter, text, lostAt)
+			t.Errorf("the loss is dated %v and printed as %q, expected just before the loss of the majority at %v", lostAfter, text, lostAt)
 		}
 		return true
 	})

@@ -278,9 +278,10 @@ func TestInterruptedFirstBackupIsRefused(t *testing.T) {
 func TestRestoreAfterBrokersDividedTheirHistoryDifferently(t *testing.T) {
 	c, directory := newTestCluster(t, 1), t.TempDir()
 	c.runSteps(100)
-	// A replay of the entries has no boundary here, as after an upgrade from release 0.2.
+	// The brokers' history begins here, as after an upgrade from release 0.2, and the archive's at the first entry.
 	for _, keeper := range c.keepers {
 		keeper.CloseSegment()
+		keeper.ReplaceClosedSegments(nil)
 	}
 	c.runSteps(100)
 	c.upgradeShards()
