@@ -108,6 +108,8 @@ func (l *localHosts) runScript(commands ...string) string {
 	_, port, _ := net.SplitHostPort(l.manager.Addr().String())
 	shell.Dir = l.directory
 	shell.Env = append(os.Environ(), "PATH="+l.getPath("bin")+":"+os.Getenv("PATH"), "HOSTS="+l.getPath("hosts"), "CHUNKPAY_DIR="+l.getPath("prod"), "MANAGER_PORT="+port)
+	// With the race detector, each of several hundred commands would wait a second at its exit.
+	shell.Env = append(shell.Env, "GORACE=atexit_sleep_ms=0 "+os.Getenv("GORACE"))
 	output, err := shell.CombinedOutput()
 	if err != nil {
 		l.t.Fatalf("%s\nfailed with %v:\n%s", strings.Join(commands, "\n"), err, output)
