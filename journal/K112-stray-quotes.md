@@ -5,5 +5,6 @@
 **Cause.** The file is valid CSV: all between two quotes is one cell.
 
 **Fix.** A row that spans several lines is refused, with its line number, if two of those lines are deposits by themselves. A note that merely has a line break is still accepted.
+The first version joined the fields and split them again at every comma, so a second tester (a model) got past it with a quoted name such as "Smith, Alice". Only the cell with the line break is split now.
 
 **Test.** `TestStrayQuotesHideNoRow`, with the column first, in the middle and last. The tester's `csv-stray-quotes-drop-rows.sh` exits with 0.

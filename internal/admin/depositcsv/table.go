@@ -136,11 +136,22 @@ func (t *table) joinsRows(fields []string) bool {
 	if !slices.ContainsFunc(fields, func(field string) bool { return strings.Contains(field, "\n") }) {
 		return false
 	}
-	depositCount := 0
-	for line := range strings.Lines(strings.Join(fields, string(t.delimiter))) {
-		if _, err := t.parseDeposit(strings.Split(line, string(t.delimiter))); err == nil {
-			depositCount++
+	lines := [][]string{nil}
+	for _, field := range fields {
+		if !strings.Contains(field, "\n") {
+			lines[len(lines)-1] = append(lines[len(lines)-1], field)
+			continue
+		}
+		for index, part := range strings.Split(field, "\n") {
+			if index > 0 {
+				lines = append(lines, nil)
+			}
+			lines[len(lines)-1] = append(lines[len(lines)-1], strings.Split(part, string(t.delimiter))...)
 		}
 	}
-	return depositCount > 1
+	deposits := slices.DeleteFunc(lines, func(line []string) bool {
+		_, err := t.parseDeposit(line)
+		return err != nil
+	})
+	return len(deposits) > 1
 }
