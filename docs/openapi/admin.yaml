@@ -339,7 +339,7 @@ paths:
     get:
       operationId: readHistoryFile
       summary: Read a history file, for an archive
-      x-roles: [billing, operator]
+      x-roles: [backup, billing, operator]
       parameters:
       - {name: name, in: query, schema: {type: string, description: 'Without it, the items that are in no file yet.'}}
       responses:
@@ -353,7 +353,7 @@ paths:
     get:
       operationId: readEntries
       summary: Read the feed of this broker's replica
-      x-roles: [billing, operator]
+      x-roles: [backup, billing, operator]
       parameters:
       - {name: after, in: query, required: true, schema: {type: string, description: A value of the response header Chunkpay-Position.}}
       responses:
@@ -367,7 +367,7 @@ paths:
     get:
       operationId: readRecentItems
       summary: Read the items from a position to the end of its history file, from the leader
-      x-roles: [billing, operator]
+      x-roles: [backup, billing, operator]
       parameters:
       - {name: after, in: query, required: true, schema: {type: string, description: A value of the response header Chunkpay-Position.}}
       responses:
@@ -381,7 +381,7 @@ paths:
     get:
       operationId: readSnapshot
       summary: Read a snapshot of a shard that this broker leads
-      x-roles: [billing, operator]
+      x-roles: [backup, billing, operator]
       responses:
         '200':
           description: Success.
@@ -393,7 +393,7 @@ paths:
     get:
       operationId: readNames
       summary: Read the account names of a shard that this broker leads
-      x-roles: [billing, operator]
+      x-roles: [backup, billing, operator]
       responses:
         '200':
           description: Success.
@@ -573,7 +573,7 @@ components:
       properties:
         code: {$ref: '#/components/schemas/Code'}
         amount: {type: integer, format: int64, description: What was credited or taken. An adjustment's has the sign of the change.}
-        pending: {type: integer, format: int64, description: 'In escrow, and taken as far as it is refunded.'}
+        pending: {type: integer, format: int64, description: 'In escrow. A correction takes what is refunded of it; docs/finance.md has the rule for a chargeback.'}
         shortfall: {type: integer, format: int64, description: 'Already spent, and not taken.'}
         duplicate: {type: boolean, description: 'An earlier item or request had the effect, unless that request was an attempt with the same Chunkpay-Call-Id header.'}
     Subjects:

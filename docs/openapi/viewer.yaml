@@ -51,7 +51,7 @@ paths:
   /v1/session:
     post:
       operationId: startSession
-      summary: Start a session, which open and spend need
+      summary: Start a session, which spend needs, and open unless the client names its own
       responses:
         '200':
           description: Success.
@@ -299,7 +299,7 @@ components:
         anchor: {$ref: '#/components/schemas/Anchor'}
         index: {type: integer, format: int64}
         token: {type: string, pattern: '^[0-9a-f]{64}$'}
-        final: {type: boolean, description: Only the payee may set it.}
+        final: {type: boolean, description: 'The payee may set it, and the payer only on a chain that the payee has given up.'}
     Redeemed:
       type: object
       additionalProperties: false

@@ -68,12 +68,3 @@ func TestContinuousIntegrationRunsTheOptionalHistoryTests(t *testing.T) {
 	}
 	testutil.ExpectBug(t, "K94", violation)
 }
-
-func TestSpecificationNamesEveryRoleOfTheManual(t *testing.T) {
-	testutil.RequireEqual(t, "the manual has the role backup", strings.Contains(readFile("docs/admin-api.md"), "| `backup` |"), true)
-	var violation error
-	if !regexp.MustCompile(`x-roles: \[.*backup`).MatchString(readFile("docs/openapi/admin.yaml")) {
-		violation = errors.New("no x-roles in docs/openapi/admin.yaml names the role backup")
-	}
-	testutil.ExpectBug(t, "K95", violation)
-}

@@ -95,7 +95,7 @@ func (a *checkedAPI) call(method, path string, input any, expectedStatus int, ou
 	roles := []auth.Role{""}
 	listedRoles, hasRoles := route.Operation.Extensions["x-roles"].([]any)
 	if hasRoles {
-		roles = []auth.Role{auth.RoleSupport, auth.RoleBilling, auth.RoleOperator}
+		roles = []auth.Role{auth.RoleBackup, auth.RoleSupport, auth.RoleBilling, auth.RoleOperator}
 	}
 	var header http.Header
 	for _, role := range roles {
