@@ -134,3 +134,156 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [The ledger against PostgreSQL and TigerBeetle: every run](ledger-comparison.md)
 - [The service's figures at release 0.2.0](release-0.2-figures.md)
 - [The swarm and the ledger at release 0.3.0, against 0.2.0](release-0.3-figures.md)
+
+## Bugs
+
+Each entry says who found the bug, how it showed, its cause, its fix and its test. The [README](../README.md#known-issues) lists those that are open.
+
+- [K1: A bill purchase without `bill_period` charged twice for one quote](K1-bill-purchase-without-a-period.md)
+- [K2: A late copy of a first open escrowed its chains twice](K2-late-first-open.md)
+- [K3: lost tokens were not reported, and credited ones were reported as lost](K3-unknown-earnings.md)
+- [K4: An outage of the gateways alone expired accepted tokens](K4-gateway-outage-expires-tokens.md)
+- [K5: `--retire-key` was accepted while chains of that key were unsealed](K5-early-retirement-of-a-key.md)
+- [K6: A chargeback took too much beyond 4 top-ups or 255 corrections](K6-chargeback-beyond-the-lists.md)
+- [K7: Two accounts turn an allowance into money off an invoice](K7-allowance-pays-an-invoice.md)
+- [K8: two overrides chose one generation](K8-two-overrides-one-generation.md)
+- [K9: the load verifier's exception is wider than its reason](K9-load-verifier-exception.md)
+- [K10: A padded reference of 0.2.0 was credited twice, and a late retry was called a duplicate](K10-padded-references-and-late-retries.md)
+- [K11: an unreadable wallet was replaced by one in memory](K11-unreadable-wallet.md)
+- [K12: A gateway that was killed during a join locked its chains for 25 hours](K12-join-on-a-killed-gateway.md)
+- [K13: status succeeds without any gateway, or with lost history](K13-status-without-gateways.md)
+- [K14: Representations that swap IDs made the wrong one premium](K14-swapped-representations.md)
+- [K15: a planned restore lost names, and a restore leaves unfunded credit](K15-names-and-unfunded-credit.md)
+- [K16: a replica is promoted without a file that only a silent broker has](K16-promotion-without-a-file.md)
+- [K17: behind a long packet queue, an overload never ended](K17-long-packet-queue.md)
+- [K18: a client stayed on a hung gateway for minutes](K18-client-stays-on-a-hung-gateway.md)
+- [K18: behind nginx, a hung gateway held viewers for minutes](K18-hung-gateway-behind-nginx.md)
+- [K19: a browser with one gateway name cannot leave a hung host](K19-one-gateway-name.md)
+- [K20: the sysctl for nginx dropped connections in congestion](K20-nginx-drops-connections.md)
+- [K21: with one broker of three down, a reboot of a second stops the ledger](K21-reboot-while-a-broker-is-down.md)
+- [K22: no leader after the leader's disk is lost just after a promotion](K22-promotion-then-disk-loss.md)
+- [K23: a rolling restart fails requests when the processor is short](K23-starved-leader.md)
+- [K24: two waits outlasted a client's retries](K24-waits-beyond-the-retries.md)
+- [K25: hls.js and video.js stopped for good after 2 minutes without the manifest](K25-page-manifest-outage.md)
+- [K25: an uploader with a steady scheduling delay slowed until it was dropped](K25-steady-scheduling-delay.md)
+- [K26: a broker seemed saturated after a heartbeat](K26-fastest-ping.md)
+- [K27: a binary that is linked with glibc aborts under `ulimit -v 1500000`](K27-address-space-limit.md)
+- [K28: Below ledger version 3, a broker's certificate deposited without a token](K28-deposit-without-a-token.md)
+- [K29: a gateway's keys could fill a broker's memory](K29-tracker-members.md)
+- [K30: frozen accounts got tickets](K30-tickets-for-frozen-accounts.md)
+- [K31: uploaders that serve briefly, and colluding reporters, mislead the tracker](K31-unprovable-delivery.md)
+- [K32: an account that shared a precedence slot was not charged](K32-precedence-slots.md)
+- [K33: the login token is in a header, and a viewer can forge a PROXY header](K33-token-in-the-subprotocol.md)
+- [K34: native HLS, keys and adverts cannot be verified](K34-unverifiable-requests.md)
+- [K35: one message from any account crashes a peer](K35-low-order-peer-key.md)
+- [K36: the web players played forged bytes for any URL that the manifest lacks](K36-page-played-unlisted-files.md)
+- [K37: dash.js bypassed verification for a low-latency MPD](K37-dash-fetch-loader.md)
+- [K38: `watch` relayed files that the manifest does not list](K38-watch-relayed-unlisted-files.md)
+- [K39: a stitched playlist played media from unlisted hosts in a page](K39-page-stitched-playlist.md)
+- [K39: a stitched playlist played segments from unlisted hosts in `watch`](K39-stitched-playlist-in-watch.md)
+- [K40: a browser crash replaced the wallet with an old copy](K40-revived-wallet-copy.md)
+- [K41: nothing redeemed the wallets of other titles or of the seeder](K41-native-wallets-without-an-owner.md)
+- [K41: a page did not redeem the wallets of closed tabs after an outage](K41-page-abandoned-wallets.md)
+- [K42: `chunkpay spend` paid twice if it was killed before it printed](K42-spend-killed-before-its-output.md)
+- [K43: the page hid an interrupted payment, and charged it at a later visit](K43-hidden-pending-payment.md)
+- [K44: a page with a fast clock paid for premium and never got it](K44-page-fast-clock.md)
+- [K44: an entitled viewer of `watch` or `mobile` did not get premium](K44-premium-in-native-players.md)
+- [K45: dash.js stopped for good when premium expired](K45-premium-expiry.md)
+- [K46: another account's login disabled an account in a browser](K46-wallet-of-another-account.md)
+- [K47: one account stopped an uploader's sales](K47-one-account-stops-an-uploader.md)
+- [K48: a silent HTTP/2 connection, a hung CDN or a frozen uploader stalled playback](K48-stalls-in-native-playback.md)
+- [K49: with a CDN that ignores `Range`, a full or emptied cache stopped playback](K49-unusable-spool.md)
+- [K50: `premiere` accepted clear media and keys, and a premium rendition's parts were public](K50-clear-media-and-public-parts.md)
+- [K51: a full or hung wallet store broke `Spend` and `Close`](K51-failing-wallet-store.md)
+- [K51: every purchase failed once the browser had closed the database](K51-page-closed-database.md)
+- [K52: an old copy of a full wallet kept a client disconnected](K52-old-full-wallet.md)
+- [K53: the spending limit and the seeder's download limit were exceeded](K53-spending-and-fetch-limits.md)
+- [K54: `watch` and `seed` died of SIGPIPE](K54-closed-output.md)
+- [K55: a token was never renewed, a reset became 403, and the player page made two false statements](K55-small-page-faults.md)
+- [K56: A late copy of an admin write reversed a later one](K56-late-copy-reverses-a-write.md)
+- [K57: A late copy of a refused write took the credit](K57-late-copy-of-a-refused-write.md)
+- [K58: Chargebacks and corrections took too much, too little, or one deposit twice](K58-chargeback-amounts.md)
+- [K59: a CSV file with CR line ends imports nothing](K59-csv-line-ends.md)
+- [K60: an erasure of 625 accounts stops their shard](K60-bulk-erasure.md)
+- [K61: An import in the wrong unit blocked deposits for good](K61-import-in-the-wrong-unit.md)
+- [K62: a snapshot is stored before the files that it lists](K62-snapshot-before-its-files.md)
+- [K63: After a reboot, brokers signed chains and quoted at replaced prices](K63-replaced-prices-after-a-reboot.md)
+- [K64: A cut-off leader answered a final `not_found` from stale state](K64-not-found-from-a-stale-leader.md)
+- [K65: A period close answered 503 after closing](K65-503-after-an-effect.md)
+- [K66: Wrong clocks expired promo early, accepted expired tokens, misdated writes and stranded a leader](K66-wrong-clocks.md)
+- [K67: Expired promo funded new chains after an outage](K67-expired-promo-after-an-outage.md)
+- [K68: A cluster or a spare ran the rules of 0.3.0 while a member was absent](K68-old-rules-while-a-member-is-absent.md)
+- [K69: a deleted ledger key still created credit](K69-deleted-key-still-credits.md)
+- [K70: a disk from before a restore replaced the restored ledger](K70-disk-from-before-a-restore.md)
+- [K71: a forgotten `--retain` deleted entries](K71-forgotten-retention.md)
+- [K72: a running backup did not notice a missing snapshot](K72-unchecked-archive-files.md)
+- [K73: an interrupted backup or restore looked complete](K73-interrupted-backup-and-restore.md)
+- [K74: a disk that filled twice damaged the archive for good](K74-full-disk-hides-entries.md)
+- [K75: an override dated its loss too late](K75-loss-time-of-an-override.md)
+- [K76: a restored cluster ran with settings that did not fit it](K76-settings-after-a-restore.md)
+- [K77: the backup followed a rolled-back cluster](K77-backup-follows-a-rollback.md)
+- [K78: the restore drill failed as written](K78-restore-drill.md)
+- [K79: a rotation of the admin key ended the kill switch](K79-kill-switch-and-admin-key.md)
+- [K80: `reconcile` passed wrong top-ups, and skipped the latest entries](K80-reconcile.md)
+- [K81: `events` and `rings` omitted data without saying so](K81-reports-with-silent-gaps.md)
+- [K82: an erasure missed a file of the archive, or waited for another shard](K82-erasure-in-the-archive.md)
+- [K83: one address without a login locked every viewer out of a host](K83-anonymous-lockout.md)
+- [K84: dead connections kept viewers out of an idle gateway](K84-dead-connections-as-congestion.md)
+- [K85: one full disk and one reboot stop a shard for good](K85-full-disk-and-reboot.md)
+- [K86: membership changes decide on a stale list, or have an effect although refused](K86-membership-from-a-stale-list.md)
+- [K87: status, readiness and alerts miss a ledger that makes no progress](K87-health-without-progress.md)
+- [K88: behind Caddy, one account got other accounts' logins refused](K88-shared-proxy-connection.md)
+- [K89: a hung issuer was never dialled again, and its outage closed all hosts but one](K89-issuer-failures.md)
+- [K90: deposits through a broker with a stalled disk fail](K90-deposit-through-a-stalled-broker.md)
+- [K90: one flipped bit in a feed file kept a broker from starting](K90-feed-header.md)
+- [K91: the status page shows false figures](K91-status-page-figures.md)
+- [K92: a lost close status, a huge `nbf`, and keys that share an ID](K92-close-status-and-token-edge-cases.md)
+- [K93: fault tests were loosened after failures](K93-loosened-fault-tests.md)
+- [K94: CI omits tests](K94-tests-that-ci-omits.md)
+- [K95: the documents contradict each other or the code](K95-contradictions.md)
+- [K96: after a restart of the gateways, failed dials kept the network full](K96-dials-after-a-restart.md)
+- [K97: viewers stayed on a dead host for 6 to 8 minutes](K97-client-stays-on-a-dead-host.md)
+- [K98: a page played peers' chunks of an earlier publication](K98-republished-title.md)
+- [K99: an intact title with a base URL and many auxiliary files never played in a page](K99-base-label.md)
+- [K100: a browser kept an entitlement whose key was retired](K100-page-retired-key.md)
+- [K100: `watch` and `mobile` kept the entitlement of a retired key](K100-retired-key-in-native-players.md)
+- [K101: a host that nobody signed got the page's CDN credentials](K101-credentials-to-steering-host.md)
+- [K102: a page never played what its `Seeder` held](K102-page-ignored-seeder-cache.md)
+- [K103: the entitlement cookie outlived the logout](K103-entitlement-cookie.md)
+- [K104: Behind one failed link, a shard kept replaced prices and windows](K104-replaced-settings-behind-a-cut-link.md)
+- [K105: running gateways never registered with added brokers](K105-heartbeats-to-added-brokers.md)
+- [K106: a broker without the signing key takes shards and refuses their payments](K106-leader-without-the-signing-key.md)
+- [K107: a broker that reuses an ID gets the removed host's key and certificate](K107-certificate-of-a-reused-id.md)
+- [K108: A corrected window held the escrow of all later chains](K108-long-window-delays-later-seals.md)
+- [K109: a benchmark without --dir deposits into production](K109-benchmark-in-production.md)
+- [K110: after an upgrade from 0.2.0, `restore` refused an intact archive](K110-restore-after-an-upgrade-from-0.2.md)
+- [K111: the steps for adding a pool replace the public authority's certificate](K111-public-certificate-replaced.md)
+- [K112: two stray quotes drop rows of a CSV file](K112-stray-quotes.md)
+- [K113: A repeated import wrote an erased account's references to the logs again](K113-repeated-import-after-an-erasure.md)
+- [K114: a number with a leading zero is read as octal](K114-octal-flags.md)
+- [K115: a wrong clock at a broker's start made gateways ignore freezes](K115-frozen-page-dates.md)
+- [K116: a file of references that fails with an I/O error is never repaired](K116-unreadable-reference-file.md)
+- [K117: statuses 503 and 504 had no `Retry-After`](K117-retry-after.md)
+- [K118: a gateway's drain took more than 20 s](K118-drain-time.md)
+- [K119: A restarted broker that could not read shard 0 refused every open of its shards](K119-restart-without-the-settings.md)
+- [K120: a drain through a cut-off broker undoes a change of zone](K120-drain-resets-zone.md)
+- [K121: a buffering player waited a minute for a slow uploader](K121-buffering-player-waits-for-a-peer.md)
+- [K121: a buffering page waited a minute for a slow uploader](K121-page-buffering-player.md)
+- [K122: a cached manifest stopped hls.js and video.js after a new publication](K122-cached-manifest.md)
+- [K123: `watch` played a changed cache file unverified](K123-changed-cache-file.md)
+- [K124: `watch` did not start on a read-only disk](K124-read-only-directory.md)
+- [K125: publishing a served directory under a new name took the old name offline](K125-new-name-for-a-served-directory.md)
+- [K126: dash.js never reached a premium rendition in its own AdaptationSet](K126-premium-adaptation-set.md)
+- [K127: a hung or broken download of the module blocked a page](K127-module-download.md)
+- [K128: the length of a first chain told the uploader the payer's balance](K128-chain-length-shows-the-balance.md)
+- [K129: a premium rendition's average bit rate locked a free one](K129-average-bandwidth.md)
+- [K130: closing the terminal ended `watch` like a crash](K130-closed-terminal.md)
+- [K131: one failed request made a seeder skip a premiere for good](K131-premiere-not-retried.md)
+- [K132: a removed host answers for the broker that reuses its ID](K132-removed-host-answers-for-its-id.md)
+- [K137: measure-overload.sh measures a second cluster](K137-measurement-script-without-its-cluster.md)
+- [K140: Without a call ID, a short partition still let a late unfreeze reverse a freeze](K140-late-write-without-a-call-id.md)
+- [K141: a late change of a broker reverses a later one, despite its call ID](K141-late-broker-change.md)
+- [K142: One chargeback's pending amount was booked under another reference](K142-chargeback-under-another-reference.md)
+- [K143: A late copy of a bill amount wrote an erased name to the logs again](K143-late-bill-amount-stores-a-name.md)
+- [K144: A chargeback of cash in escrow took the allowance and left the cash](K144-chargeback-turns-allowance-into-cash.md)
+- [K145: After the upgrade, the chargeback of a spent deposit took nothing and reported nothing](K145-chargeback-of-an-earlier-deposit.md)
