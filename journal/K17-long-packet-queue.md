@@ -48,6 +48,7 @@ It is watched for 2 minutes after it has throttled, since one run collapsed when
 ## What remains
 
 A burst that takes the queue past 200 ms within one second still fills it. It then ends unaided, but a join wave's backlog can take more than 150 s.
+With the throttle and the builds that followed it, the queue filled in 3 of 7 runs of the join wave, and in 4 of 8 with the slow broker. The wave's three were among its last four, which had the clients' additional dials for a hung gateway. Six of those seven missed 150 s or were stopped. No quick test shows this, since it needs the kernel's timers and 8,000 viewers.
 
 ## Tests
 
