@@ -23,4 +23,15 @@ A stitcher could also name an unlisted file under the title's base as a segment 
 - Unlisted segments of 16 bytes each passed as keys, and ffmpeg joined them. A URL that any playlist names as media is never a key, and nothing is after an MPD.
 - libxml2 joins the text around a child element of `BaseURL`, and our parser ignored it. Such an element is refused.
 
-The check still compares parsers, so another player may differ in a way that nobody has tried. Only ffmpeg was run.
+**After a third test.** A tester (a model) got four more forms through: a host composed from `$RepresentationID$` in a template that ffmpeg selects and our parser does not (two forms), markup
+in UTF-7, and a URI of over 4,095 bytes that ffmpeg truncates to its user information. Both earlier fixes had failed for one reason: they predicted what a player would load, and then gave it the stitcher's bytes.
+
+`playlist.Restriction` now writes the document again from a list of known tags and elements, in UTF-8 and without comments. It checks the text that the player gets, and each URL in it by itself,
+whether or not it is used. A URL must start with an allowed host and a slash, or with a path segment that cannot become a scheme or a host. No choice or combination of such URLs
+leaves the viewer and the advert hosts, and the viewer serves only what it has verified. This replaces the second parse of the MPD.
+
+Reading suggested more forms, which are refused too but were not tried on a player: a `URI` on `EXT-X-STREAM-INF`, a doubly escaped entity in a `BaseURL`, and a byte range of the stitcher's own text as a segment.
+
+The cost is that a player no longer sees a stitcher's private tags and elements. `TestRestrictedPlaylistKeepsOnlyKnownTags` and `TestRestrictedMPDKeepsOnlyKnownElements` show what stays, and
+`TestEveryPackagedFormPlaysAsFromTheCDN` now also plays each form of ffmpeg and Shaka Packager as a stitched document. No commercial stitcher was available.
+Only ffmpeg was run as a player.

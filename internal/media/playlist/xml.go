@@ -123,8 +123,14 @@ func writeEscaped(output *bytes.Buffer, text string) {
 	_ = xml.EscapeText(output, []byte(text)) // A Buffer does not fail.
 }
 
+func formatName(name xml.Name) string {
+	if name.Space == "" {
+		return name.Local
+	}
+	return name.Space + ":" + name.Local
+}
+
 func writeStartTag(output *bytes.Buffer, tag xml.StartElement, isEmpty bool) {
-	formatName := func(name xml.Name) string { return strings.TrimPrefix(name.Space+":"+name.Local, ":") }
 	output.WriteString("<" + formatName(tag.Name))
 	for _, attribute := range tag.Attr {
 		output.WriteString(" " + formatName(attribute.Name) + `="`)

@@ -98,32 +98,46 @@ func TestStitchedDocumentCannotNameUnverifiedMedia(t *testing.T) {
 	formatMPD := func(representation string) string {
 		return `<MPD><Period duration="PT1S"><AdaptationSet>` + representation + `</AdaptationSet></Period></MPD>`
 	}
+	const titleList = `<SegmentList><SegmentURL media="CDN0.ts"/></SegmentList>`
 	startStitched := func(document string) string {
 		stitcher.addFiles("/", map[string]string{"entry": strings.NewReplacer("CDN", content.URL+"/t/", "OTHER", content.URL+"/other/").Replace(document)})
 		fixture := newFixture(t, content.URL+"/t/")
-		fixture.options.Stitching = &watch.Stitching{PlaylistURL: stitcher.URL + "/entry", AdvertHosts: []string{"ads.example.com"}}
+		fixture.options.Stitching = &watch.Stitching{PlaylistURL: stitcher.URL + "/entry", AdvertHosts: []string{"ads.example.com", "*.ads.example.com"}}
 		return fixture.startEntry(t)
 	}
 	for name, document := range map[string]string{
-		"gap":                   formatMedia("#EXT-X-GAP", "OTHER0.ts"),
-		"data URI":              formatMedia("data:video/mp2t;base64,AAAA"),
-		"carriage return":       formatMedia("#comment\r#EXTINF:1,\rOTHER0.ts"),
-		"NUL":                   formatMedia("#comment\x00#EXTINF:1,\x00OTHER0.ts"),
-		"preload hint":          formatMedia(`#EXT-X-PRELOAD-HINT:TYPE=PART,URI="OTHER0.ts"`),
-		"repeated attribute":    formatMedia(`#EXT-X-MAP:URI="OTHER0.ts",URI="CDN0.ts"`),
-		"unquoted attribute":    formatMedia(`#EXT-X-MAP:URI=OTHER0.ts,URI="CDN0.ts"`),
-		"similar attribute":     formatMedia(`#EXT-X-MAP:X-URI="CDN0.ts",URI="CDN0.ts"`),
-		"escaped quote":         formatMedia(`#EXT-X-MAP:URI="CDN0.ts",A="x\",B=",URI=OTHER0.ts,C="`),
-		"quote in a bare value": formatMedia(`#EXT-X-MAP:URI="CDN0.ts",A=x"y URI=OTHER0.ts z"`),
-		"backslash in a query":  formatMedia(`#EXT-X-MAP:URI="CDN0.ts?\#",A=",URI=OTHER0.ts,"`),
-		"element in a BaseURL":  formatMPD(`<BaseURL><x/>OTHER</BaseURL><Representation><BaseURL>CDN0.ts</BaseURL></Representation>`),
-		"similar tag":           formatMedia(`#EXT-X-MAPS:URI="OTHER0.ts"`),
-		"variant and segment":   formatMedia("#EXT-X-STREAM-INF:BANDWIDTH=1", "OTHER0.ts"),
-		"host in an ID":         formatMPD(`<Representation id="CDN0.ts"><SegmentTemplate media="$RepresentationID$"/></Representation>`),
-		"space before a host":   formatMPD(`<Representation><SegmentTemplate media=" CDN0.ts"/></Representation>`),
-		"lower-case element":    formatMPD(`<Representation><baseurl>OTHER0.ts</baseurl><BaseURL>CDN0.ts</BaseURL></Representation>`),
-		"data URI in an MPD":    formatMPD(`<Representation><BaseURL>CDN0.ts</BaseURL><SegmentBase><Initialization sourceURL="data:,AAAA"/></SegmentBase></Representation>`),
-		"attribute in DOCTYPE":  `<!DOCTYPE MPD [<!ATTLIST SegmentBase media CDATA "OTHER0.ts">]>` + formatMPD(`<Representation><BaseURL>CDN0.ts</BaseURL></Representation>`),
+		"gap":                    formatMedia("#EXT-X-GAP", "OTHER0.ts"),
+		"data URI":               formatMedia("data:video/mp2t;base64,AAAA"),
+		"carriage return":        formatMedia("#comment\r#EXTINF:1,\rOTHER0.ts"),
+		"NUL":                    formatMedia("#comment\x00#EXTINF:1,\x00OTHER0.ts"),
+		"preload hint":           formatMedia(`#EXT-X-PRELOAD-HINT:TYPE=PART,URI="OTHER0.ts"`),
+		"repeated attribute":     formatMedia(`#EXT-X-MAP:URI="OTHER0.ts",URI="CDN0.ts"`),
+		"unquoted attribute":     formatMedia(`#EXT-X-MAP:URI=OTHER0.ts,URI="CDN0.ts"`),
+		"similar attribute":      formatMedia(`#EXT-X-MAP:X-URI="CDN0.ts",URI="CDN0.ts"`),
+		"escaped quote":          formatMedia(`#EXT-X-MAP:URI="CDN0.ts",A="x\",B=",URI=OTHER0.ts,C="`),
+		"quote in a bare value":  formatMedia(`#EXT-X-MAP:URI="CDN0.ts",A=x"y URI=OTHER0.ts z"`),
+		"backslash in a query":   formatMedia(`#EXT-X-MAP:URI="CDN0.ts?\#",A=",URI=OTHER0.ts,"`),
+		"element in a BaseURL":   formatMPD(`<BaseURL><x/>OTHER</BaseURL><Representation><BaseURL>CDN0.ts</BaseURL></Representation>`),
+		"similar tag":            formatMedia(`#EXT-X-MAPS:URI="OTHER0.ts"`),
+		"variant and segment":    formatMedia("#EXT-X-STREAM-INF:BANDWIDTH=1", "OTHER0.ts"),
+		"host in an ID":          formatMPD(`<Representation id="CDN0.ts"><SegmentTemplate media="$RepresentationID$"/></Representation>`),
+		"space before a host":    formatMPD(`<Representation><SegmentTemplate media=" CDN0.ts"/></Representation>`),
+		"lower-case element":     formatMPD(`<Representation><baseurl>OTHER0.ts</baseurl><BaseURL>CDN0.ts</BaseURL></Representation>`),
+		"data URI in an MPD":     formatMPD(`<Representation><BaseURL>CDN0.ts</BaseURL><SegmentBase><Initialization sourceURL="data:,AAAA"/></SegmentBase></Representation>`),
+		"user information":       formatMedia("http://other:81x@ads.example.com/0.ts"),
+		"long line":              formatMedia(`#EXT-X-MAP:A="` + strings.Repeat("x", 4060) + `",URI="http://other.net.ads.example.com/0.ts"`),
+		"long host":              formatMedia("http://" + strings.Repeat("0", 1024) + ".ads.example.com/0.ts"),
+		"separator in a host":    formatMedia("http://other;.ads.example.com/0.ts"),
+		"URI of a variant":       "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1,URI=\"OTHERa.m3u8\"\na.m3u8\n",
+		"tag inside a tag":       formatMedia(`#EXT-X-CUE:#EXT-X-MAP:X=1`),
+		"playlist as a segment":  formatMedia("CDNunlisted.m3u8"),
+		"two templates":          formatMPD(`<Representation id="//other/"><SegmentTemplate media="http:$RepresentationID$"/><SegmentTemplate media="CDN0.ts"/></Representation>`),
+		"template and list":      formatMPD(`<SegmentTemplate media="$RepresentationID$"/><Representation id="OTHER0.ts">` + titleList + `</Representation>`),
+		"empty ID before a host": formatMPD(`<SegmentTemplate media="$RepresentationID$//other/0.ts"/><Representation id="">` + titleList + `</Representation>`),
+		"ID in lower case":       formatMPD(`<SegmentTemplate media="$representationid$"/><Representation id="OTHER0.ts">` + titleList + `</Representation>`),
+		"entity escaped twice":   formatMPD(`<BaseURL>http&amp;#58;//other/</BaseURL><Representation>` + titleList + `</Representation>`),
+		"unused remote list":     formatMPD(`<SegmentList xlink:href="OTHERlist"/><Representation><SegmentTemplate media="CDN0.ts"/></Representation>`),
+		"attribute in DOCTYPE":   `<!DOCTYPE MPD [<!ATTLIST SegmentBase media CDATA "OTHER0.ts">]>` + formatMPD(`<Representation><BaseURL>CDN0.ts</BaseURL></Representation>`),
 	} {
 		if status, body, _ := fetchFile(t, startStitched(document)); status != http.StatusBadGateway {
 			t.Errorf("%s: status %d with %q, expected 502", name, status, body)

@@ -18,6 +18,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/media/playlist"
 	"github.com/novellastream/chunkpay/internal/media/publish"
 	"github.com/novellastream/chunkpay/internal/media/publish/publishtest"
+	"github.com/novellastream/chunkpay/internal/viewer/watch"
 	"github.com/novellastream/chunkpay/manifest"
 )
 
@@ -132,13 +133,18 @@ func TestEveryPackagedFormPlaysAsFromTheCDN(t *testing.T) {
 			publication := publishtest.Sign(t, directory, "title", publish.Options{})
 			viewer, baseURL := newFixture(t, cdnURL).startViewer(t)
 			for _, entry := range publication.Entries {
-				if form.isUndecodable {
-					break
+				stitched := newFixture(t, cdnURL)
+				stitched.options.Stitching = &watch.Stitching{PlaylistURL: cdnURL + entry}
+				stitchedURL := stitched.startEntry(t)
+				if requireStatus(t, stitchedURL, http.StatusOK); form.isUndecodable {
+					continue
 				}
 				input := "-strict experimental -allowed_extensions ALL " + form.inputArguments + " -i "
 				expected := decodeFrames(t, t.TempDir(), input+cdnURL+entry, form.outputArguments)
-				if frames := decodeFrames(t, t.TempDir(), input+baseURL+"/"+entry, form.outputArguments); len(expected) <= videoFrameCount || !slices.Equal(frames, expected) {
-					t.Errorf("%s: the %d frames through the peer differ from the %d from the CDN, or are too few", entry, len(frames), len(expected))
+				for _, entryURL := range []string{baseURL + "/" + entry, stitchedURL} {
+					if frames := decodeFrames(t, t.TempDir(), input+entryURL, form.outputArguments); len(expected) <= videoFrameCount || !slices.Equal(frames, expected) {
+						t.Errorf("%s (stitched: %t): the %d frames through the peer differ from the %d from the CDN, or are too few", entry, entryURL == stitchedURL, len(frames), len(expected))
+					}
 				}
 				testutil.RequireEqual(t, "the frames came through the peer", viewer.Peer.Statistics().ReadBytes > 0, true)
 			}

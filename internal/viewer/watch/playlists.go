@@ -55,7 +55,10 @@ func (v *Viewer) servePlaylist(current *exchange) error {
 		http.Redirect(current.writer, current.request, served.localRoot+v.routes.formatLocalURI(served.finalURL), http.StatusFound)
 		return nil
 	default:
-		if data, err = v.rewritePlaylist(served, data); err != nil {
+		if data, err = v.rewritePlaylist(served, data); err == nil && served.isStitched {
+			data, err = v.restrictPlaylist(served, data)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -100,7 +103,6 @@ func (v *Viewer) rewritePlaylist(served *servedPlaylist, data []byte) ([]byte, e
 		}
 	}
 	uris, fileURLs := map[*playlist.Reference]string{}, map[string]*url.URL{}
-	// A player then reads each stitched URI in the form that has been checked.
 	isChanged := len(served.Variables) > 0 || served.isStitched
 	hasPublishedLocation := served.isSigned && v.routes.isInTitleDirectory(served.finalURL) &&
 		name == httpsource.DescribeURL(served.requested) && name == httpsource.DescribeURL(served.logicalURL)
@@ -126,7 +128,8 @@ func (v *Viewer) rewritePlaylist(served *servedPlaylist, data []byte) ([]byte, e
 			continue
 		}
 		uri := v.formatPlayerURL(served, target, learned)
-		if !playlist.IsPathRelative(reference.URL) || uri != "http://"+served.request.Host+served.request.URL.ResolveReference(reference.URL).RequestURI() {
+		// A player reads each stitched URI in the form that has been checked.
+		if served.isStitched || !playlist.IsPathRelative(reference.URL) || uri != "http://"+served.request.Host+served.request.URL.ResolveReference(reference.URL).RequestURI() {
 			uris[reference], isChanged = uri, true
 		}
 	}
@@ -154,23 +157,17 @@ func (v *Viewer) rewriteMPD(served *servedPlaylist) ([]byte, error) {
 		},
 		IsRemoved: func(representation *playlist.Representation) bool { return locked[representation] },
 	})
-	if !served.isStitched {
-		return data, nil
-	}
-	// A template can compose a host from its identifiers, where the rewrite does not find it.
-	name := httpsource.DescribeURL(served.finalURL)
-	rewritten, err := playlist.Parse(name, data, playlist.Environment{})
-	if err != nil {
-		return nil, err
-	}
-	for _, reference := range rewritten.References {
-		for _, target := range append([]*url.URL{reference.URL}, reference.Alternatives...) {
-			if reference.Role.IsMedia() && (target.Scheme != "" || target.Host != "") && target.Host != served.request.Host {
-				return nil, fmt.Errorf("%s:%d: a player would load %s without verification; name its host in a BaseURL", name, reference.Line, httpsource.DescribeURL(target))
-			}
-		}
-	}
 	return data, nil
+}
+
+// restrictPlaylist returns the form of a rewritten, stitched document that the player gets.
+func (v *Viewer) restrictPlaylist(served *servedPlaylist, data []byte) ([]byte, error) {
+	// A byte range could cut the stitcher's own media out of the text.
+	served.request.Header.Del("Range")
+	return playlist.Restriction{
+		Name:          httpsource.DescribeURL(served.finalURL),
+		IsAllowedHost: func(target *url.URL) bool { return target.Host == served.request.Host || v.stitching.isAdvert(target) },
+	}.Apply(data)
 }
 
 // isPlainSegment reports whether the route table needs no entry for a reference of a

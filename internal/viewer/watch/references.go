@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,7 +39,7 @@ func (v *Viewer) recordReference(served *servedPlaylist, uri *url.URL, reference
 	case served.isStitched:
 		// A key under a base passes only by its size, since the stitcher could also name its URL as a segment.
 		learned.mayBeUnlisted = learned.titlePath == "" && v.stitching.isAdvert(target)
-		isTitleMedia := learned.titlePath != "" && (role == playlist.Segment || role == playlist.Init)
+		isTitleMedia := learned.titlePath != "" && !playlist.IsPath(learned.titlePath) && (role == playlist.Segment || role == playlist.Init)
 		isRelativePlaceholder := reference.IsPlaceholder && playlist.IsPathRelative(uri)
 		if !learned.mayBeUnlisted && !isTitleMedia && !isRelativePlaceholder && role != playlist.Rendition && role != playlist.Key && role != playlist.Steering {
 			return learned, fmt.Errorf("%s is neither under a base URL of the title nor on an advert host", httpsource.DescribeURL(target))
@@ -102,5 +103,8 @@ func (v *Viewer) formatPlayerURL(served *servedPlaylist, target *url.URL, loaded
 	if v.isRelayed(loaded) {
 		return served.localRoot + v.routes.formatLocalURI(target)
 	}
-	return v.routes.addTitleQuery(target).String()
+	direct := *v.routes.addTitleQuery(target)
+	// All parsers end the host at a slash.
+	direct.Path = cmp.Or(direct.Path, "/")
+	return direct.String()
 }

@@ -49,6 +49,8 @@ func (v *Viewer) serveSteering(current *exchange) error {
 		}
 	}
 	if data, err = json.Marshal(steering); err == nil {
+		// The text is not signed, so no range of it may serve as a segment.
+		current.request.Header.Del("Range")
 		current.serveContent("application/json", bytes.NewReader(data))
 	}
 	return err
