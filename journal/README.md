@@ -280,10 +280,17 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K130: closing the terminal ended `watch` like a crash](K130-closed-terminal.md)
 - [K131: one failed request made a seeder skip a premiere for good](K131-premiere-not-retried.md)
 - [K132: a removed host answers for the broker that reuses its ID](K132-removed-host-answers-for-its-id.md)
+- [K133: one host of an abandoned restore stopped every broker](K133-abandoned-restore-stops-brokers.md)
+- [K134: after an abandoned restore, `events` and `reconcile` omitted deposits](K134-abandoned-restore-hides-deposits.md)
+- [K135: `events` accepted the cursor of a lost timeline](K135-cursor-of-a-lost-timeline.md)
+- [K136: `--retire-key` deleted the public file of the next key](K136-retiring-an-unpublished-key.md)
 - [K137: measure-overload.sh measures a second cluster](K137-measurement-script-without-its-cluster.md)
+- [K138: a restore that skipped a host did not serve](K138-restore-waits-for-a-skipped-host.md)
+- [K139: after an accepted rollback, `events` and `reconcile` omitted deposits](K139-accepted-rollback-hides-deposits.md)
 - [K140: Without a call ID, a short partition still let a late unfreeze reverse a freeze](K140-late-write-without-a-call-id.md)
 - [K141: a late change of a broker reverses a later one, despite its call ID](K141-late-broker-change.md)
 - [K142: One chargeback's pending amount was booked under another reference](K142-chargeback-under-another-reference.md)
 - [K143: A late copy of a bill amount wrote an erased name to the logs again](K143-late-bill-amount-stores-a-name.md)
 - [K144: A chargeback of cash in escrow took the allowance and left the cash](K144-chargeback-turns-allowance-into-cash.md)
 - [K145: After the upgrade, the chargeback of a spent deposit took nothing and reported nothing](K145-chargeback-of-an-earlier-deposit.md)
+- [K146: a `restore` that was killed at its end could not be repeated](K146-restore-killed-at-its-end.md)
