@@ -7,6 +7,6 @@ The leader dates each page of frozen accounts, and a gateway ignores a page that
 A date that is more than a second ahead of the gateway's clock now hides no later page. For a clock that is behind, the leader sends its pages again once the brokers agree on the time.
 Ordering pages by log position would need no clock, but a gateway of 0.4.0 would then ignore the pages of one release during an upgrade.
 
-The first fix dated such a page at its arrival. A second tester, also a model, showed that a gateway whose own clock had stepped back then ignored a freeze (`TestPageIsAppliedAfterTheGatewaysClockHasSteppedBack`).
+The first fix caused [a regression](K156-gateway-clock-step.md).
 
 `TestPageFromAClockThatIsAheadDoesNotHideLaterOnes` fails without the fix, and the tester's script passes on the real programs. The case of a clock that is behind was not run.

@@ -36,7 +36,7 @@ A gateway raises the limit only in its event loop, so connections with TLS 1.2, 
 
 **A surge is throttled before the queue forms.** A quiet connection retransmits after 200 ms. From that round trip on, the copies fill the queue even if no joiner is admitted, and it drains only once every viewer has had one exchange, a minute later.
 The probes' limit of 350 ms was therefore too late, and acting on the first saturated sample did not help either. A fixed limit of 150 ms or 100 ms lost 2 of 3 runs, and would have throttled a distant audience.
-The gateway now compares the fastest answer of a sample with the usual fastest one, without its own polling delay. Only a queue that all viewers share raises that figure.
+The gateway now compares each answer with [that viewer's own fastest](K158-distant-joiners.md), without its own polling delay, and takes the least excess. Only a queue that all viewers share raises that figure.
 It is watched for 2 minutes after it has throttled, since one run collapsed when the share had just returned to 100%. It is ignored for 2 minutes after saturation, where it slowed the return of the joiners.
 
 ## Cost
@@ -48,7 +48,7 @@ It is watched for 2 minutes after it has throttled, since one run collapsed when
 ## What remains
 
 A burst that takes the queue past 200 ms within one second still fills it. It then ends unaided, but a join wave's backlog can take more than 150 s.
-With the throttle and the builds that followed it, the queue filled in 3 of 7 runs of the join wave, and in 4 of 8 with the slow broker. The wave's three were among its last four, which had the clients' additional dials for a hung gateway. Six of those seven missed 150 s or were stopped. No quick test shows this, since it needs the kernel's timers and 8,000 viewers.
+With the throttle and the builds that followed it, the queue filled in 3 of 7 runs of the join wave, and in 4 of 8 with the slow broker. The wave's three were among its last four, which had the clients' additional dials for a hung gateway. Six of those seven missed 150 s or were stopped. `TestJoinWaveRecoversFromAFullQueue` fills the queue on purpose, and is expected to fail. It takes 7 minutes, so CI does not run it.
 
 ## Tests
 

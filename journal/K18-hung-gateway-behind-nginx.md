@@ -8,6 +8,6 @@ and a viewer may wait minutes for its admission.
 `deploy/nginx.conf` now sends a `HEAD` request before each request, and passes that request to the host that has answered. `deploy/Caddyfile` had the same gap, and now checks twice a second. Both use every host if all fail their checks.
 Each request through nginx costs the gateways one more plain connection, and waits 0.6 s if its check meets a hung host.
 
-In the first version, a host that stopped between the check and the request caused status 502, which a second tester, also a model, showed in a rolling restart. Such a request now goes to the pool, unless it is a `POST` that a host has received.
+The first fix caused [a regression](K155-nginx-rolling-restart.md).
 
 `TestHTTPProxiesAvoidAHungHost` covers both files, and the tester's script passes behind nginx.

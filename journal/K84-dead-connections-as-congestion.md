@@ -13,7 +13,8 @@ The latency probes went to connections whose viewers had left. Their silence cou
 
 ## Fix
 
-Each congested verdict restricts later probes to the viewers that were heard from in the 4 s before it, or since. A dead connection therefore drops out for good, whereas real congestion delays the answers of live viewers too.
+Each congested sample is followed by one of the viewers that were heard from in the 4 s before the last congested verdict, or since, and the lower result counts. Real congestion delays the answers of live viewers too.
+The first version probed only those viewers from then on, which [gave too much weight to accounts that send often](K159-slow-minority.md).
 A probe whose connection closes before it is late leaves the sample.
 
 While fewer than 64 accounts are live, there is no evidence. The last verdict stands for 10 s, and then the host admits everyone. It still keeps the silent connections for 10 minutes, since they may outlast an outage.

@@ -14,6 +14,6 @@ The issuer served the same keys in a varying order. When it stopped, two of thre
 The digest now covers the sorted usable keys. `TestDigestDependsOnlyOnTheKeys` fails without the fix.
 
 Withdrawing only if the other host has an additional key was suggested and not taken, since a host that alone cannot reach the issuer would then keep accepting a revoked key.
-The first fix replaced the digest under its old name, and a second tester, also a model, showed that a host of 0.4.0 then withdrew during an upgrade. Hosts now exchange both digests, and either match suffices (`TestEitherDigestShowsEqualKeys`).
+The first fix caused [a regression](K157-key-digest-in-an-upgrade.md).
 
 Both of the tester's scripts pass on the real programs.

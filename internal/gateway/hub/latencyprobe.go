@@ -12,9 +12,10 @@ import (
 // browser answers them without running the page. Every account is equally likely to be
 // probed, so a set of viewers has only the weight of its share of the audience.
 //
-// A dead connection answers no probe either, as after the loss of a balancer. So a congested
-// sample restricts later probes to the viewers that have been heard from since. Congestion
-// delays their answers too, whereas timely ones prove that the path is clear.
+// A dead connection answers no probe either, as after the loss of a balancer. So each congested
+// sample is followed by one of the viewers that have been heard from since. Congestion delays their
+// answers too, whereas timely ones prove that the path is clear. That sample can only lower the
+// verdict, since it gives more weight to the accounts that send often.
 const (
 	// lateProbeDelay exceeds a long round trip plus the longest tick of the event loop.
 	lateProbeDelay = 350 * time.Millisecond
@@ -78,8 +79,14 @@ type latencyProber struct {
 	// isAlert is true from a late probe, and while recovering, until the next verdict of PathClear.
 	isAlert   bool
 	lastState admission.PathState
-	// verdictAt is the time of lastState. Only viewers with a heardAt of at least liveSince are probed.
+	// verdictAt is the time of lastState. A viewer is live if its heardAt is at least liveSince.
 	verdictAt, liveSince time.Duration
+	// isLiveSample is true while only live viewers are probed.
+	isLiveSample bool
+	// otherState is the result of the previous sample if the two kinds alternate, and else PathUnknown.
+	otherState admission.PathState
+	// deadConnectionsUntil is congestionMemory after a congested sample that has followed a clear one of live viewers.
+	deadConnectionsUntil time.Duration
 	// congestedUntil is congestionMemory after the last congested sample, and recoveringUntil after the last saturated one.
 	congestedUntil, recoveringUntil time.Duration
 }
@@ -93,8 +100,8 @@ func (p *latencyProber) probeLatency(isThrottling bool) (state admission.PathSta
 			state, *p = admission.PathClear, latencyProber{hub: p.hub, late: p.late, slow: p.slow, congestedUntil: p.congestedUntil}
 			return
 		}
-		p.queue.endSample(isThrottling || p.isAlert)
-		if state = p.evaluateSample(p.hub.now); !p.hasLiveAudience() {
+		p.queue.endRound()
+		if state = p.evaluateSample(p.hub.now); p.isLiveSample && !p.hasLiveAudience() {
 			state = p.handleSilence(state)
 			return
 		}
@@ -103,6 +110,9 @@ func (p *latencyProber) probeLatency(isThrottling bool) (state admission.PathSta
 			probeCount = minProbeCount / 2 // Retransmissions multiply their cost.
 		} else if p.isAlert || isThrottling {
 			probeCount = min(max(viewerCount/viewersPerProbe, minProbeCount), maxProbeCount)
+		}
+		for _, v := range p.queue.startRound(isThrottling && p.hub.now >= p.recoveringUntil) {
+			p.sendProbe(v)
 		}
 		p.sendProbes(probeCount)
 	})
@@ -117,13 +127,19 @@ func (p *latencyProber) evaluateSample(now time.Duration) admission.PathState {
 	state := admission.PathLoaded
 	switch excess := p.late.findExcess(p.probeCount); {
 	case excess >= saturatedLateShare:
-		state, p.recoveringUntil = admission.PathSaturated, now+congestionMemory
+		state = admission.PathSaturated
 	case isRecovering && max(excess, p.slow.findExcess(p.probeCount)) >= congestedLateShare:
 		state = admission.PathQueued
 	case excess >= congestedLateShare:
 		state = admission.PathCongested
 	case excess < clearLateShare:
-		state, p.isAlert = admission.PathClear, isRecovering
+		state = admission.PathClear
+	}
+	state = p.combineSamples(state)
+	if state == admission.PathSaturated {
+		p.recoveringUntil = now + congestionMemory
+	} else if state == admission.PathClear && p.otherState == admission.PathUnknown {
+		p.isAlert = isRecovering
 	}
 	if state >= admission.PathCongested {
 		p.congestedUntil, p.liveSince = now+congestionMemory, now-livenessWindow
@@ -132,6 +148,24 @@ func (p *latencyProber) evaluateSample(now time.Duration) admission.PathState {
 	p.slow.endSample(p.probeCount)
 	p.round, p.probeCount, p.lastState, p.verdictAt = nil, 0, state, now
 	return state
+}
+
+// combineSamples selects the kind of the next sample, and returns the verdict after one with the result state.
+func (p *latencyProber) combineSamples(state admission.PathState) admission.PathState {
+	otherState := p.otherState
+	if !p.isLiveSample && state < admission.PathCongested {
+		p.otherState = admission.PathUnknown
+		return state
+	}
+	if !p.isLiveSample && otherState == admission.PathClear {
+		p.deadConnectionsUntil = p.hub.now + congestionMemory
+	} else if otherState == admission.PathUnknown && p.hub.now < p.deadConnectionsUntil {
+		otherState = admission.PathLoaded // The live sample decides.
+	}
+	if p.isLiveSample, p.otherState = !p.isLiveSample, state; otherState == admission.PathUnknown {
+		return state
+	}
+	return min(state, otherState)
 }
 
 func (p *latencyProber) isLive(v *viewer) bool {
@@ -167,33 +201,37 @@ func (p *latencyProber) handleSilence(state admission.PathState) admission.PathS
 
 func (p *latencyProber) discardSample() {
 	p.round, p.probeCount, p.late.timelyCount, p.slow.timelyCount = nil, 0, 0, 0
-	p.queue.discardSample()
+	p.queue = queueDelayEstimator{}
 }
 
-// sendProbes requires hasLiveAudience.
+// sendProbes requires hasLiveAudience for a live sample.
 func (p *latencyProber) sendProbes(probeCount int) {
 	maxDrawsPerProbe := 16 * len(p.hub.viewers.slots) / minProbedViewerCount
 	p.round, p.sentAt = make(map[*viewer]struct{}, probeCount), p.hub.now
 	// A probe for which no viewer is found counts as late, since every live one still owes an answer.
 	p.probeCount += probeCount
-	p.queue.probeCount += probeCount
 	for drawCount := probeCount * maxDrawsPerProbe; len(p.round) < probeCount && drawCount > 0; drawCount-- {
 		v := p.hub.viewers.slots[rand.N(len(p.hub.viewers.slots))]
 		// An unanswered ping shows past loss, for which TCP may back off long after its end.
-		if !p.isLive(v) || v.probed || v.pinged || rand.N(v.account.ConnectionCount) != 0 {
+		if v == nil || v.account == nil || p.isLiveSample && !p.isLive(v) || v.probed || v.pinged || rand.N(v.account.ConnectionCount) != 0 {
 			continue
 		}
-		if v.probed, p.round[v] = true, struct{}{}; !v.link.sendProbe() {
-			p.hub.removeViewer(v, CauseWriteFailed)
-		}
+		p.round[v] = struct{}{}
+		p.sendProbe(v)
+	}
+}
+
+func (p *latencyProber) sendProbe(v *viewer) {
+	if v.probed = true; !v.link.sendProbe() {
+		p.hub.removeViewer(v, CauseWriteFailed)
 	}
 }
 
 func (p *latencyProber) receiveProbeReply(v *viewer) {
 	_, isInRound := p.round[v]
-	if isInRound {
+	if v.probed {
 		// The wait for the event loop is no queue of the network.
-		p.queue.recordAnswer(p.hub.now - p.sentAt - v.link.ReadInputAge())
+		p.queue.recordAnswer(v, p.hub.now-p.sentAt-v.link.ReadInputAge(), p.hub.now, isInRound)
 	}
 	if isInRound && p.hub.now-p.sentAt <= lateProbeDelay {
 		if p.late.timelyCount++; p.hub.now-p.sentAt <= slowProbeDelay {

@@ -73,3 +73,25 @@ func TestProbesOfConnectionsThatResetAreNotLate(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowAccountsThatSendOftenWeighOnlyTheirShare(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		slow := f.connectAudience("slow", 100, 1)
+		viewers, controller := append(f.connectAudience("honest", 1900, 1), slow...), new(admission.Controller)
+		share := 1.0
+		for second := range 120 {
+			for _, v := range slow {
+				v.send(&protocol.Pong{})
+			}
+			// All viewers are late for a few seconds.
+			late := slow
+			if second >= 20 && second < 26 {
+				late = viewers
+			}
+			sample := admission.Sample{AdmittedCount: int(10 * share)}
+			sample.Path, sample.ViewerCount = f.runRound(share < 1, viewers, getRoundTrip(late, lateProbeDelay))
+			share = controller.Update(sample)
+		}
+		testutil.RequireEqual(t, "share", share, 1)
+	})
+}

@@ -1,60 +1,77 @@
 package hub
 
-import "time"
-
-const (
-	// calmSampleCount samples without a surge must precede the first estimate.
-	calmSampleCount = 4
-	// The baseline is a moving average. A queue may last as long as a surge, so a sample of a
-	// surge has a small weight, with which a lasting change still becomes normal.
-	calmSampleWeight, surgeSampleWeight = 1.0 / 8, 1.0 / 512
-	// maxBaselineStep limits the effect of one slow sample on the baseline.
-	maxBaselineStep = 100 * time.Millisecond
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
 )
 
-// queueDelayEstimator measures the queue that all viewers of a host share. Such a queue delays
-// even the fastest answer to a sample of probes, which slow or distant viewers cannot do.
+const (
+	// maxPanelSize is the number of viewers whose shortest round trip is kept.
+	maxPanelSize = 4 * minProbeCount
+	// A queue may last as long as a surge, so the panel then takes a new viewer only once in
+	// surgeRenewalInterval. That still makes a lasting change normal.
+	surgeRenewalInterval = 10 * time.Second
+)
+
+// panelMember is a viewer that is probed repeatedly.
+type panelMember struct {
+	viewer *viewer
+	// minDelay is its fastest answer to a probe.
+	minDelay time.Duration
+	// isInRound is true from a probe of the current round until its answer.
+	isInRound bool
+}
+
+// queueDelayEstimator measures the queue that all viewers of a host share. Such a queue delays every
+// viewer beyond its own shortest round trip, which slow or distant viewers cannot do.
 type queueDelayEstimator struct {
-	// probeCount is the size of the sample so far. minDelay is its fastest answer, or 0.
-	probeCount int
-	minDelay   time.Duration
-	// baseline is the usual minDelay, and calmCount the number of its samples without a surge.
-	baseline  time.Duration
-	calmCount int
-	// delay is the result of the last sample that had an answer.
+	// panel holds viewers that random probes have found, the oldest first.
+	panel     []panelMember
+	renewedAt time.Duration
+	isSurging bool
+	// answerCount members have answered in this round, and minExcess is their least excess over minDelay.
+	answerCount int
+	minExcess   time.Duration
+	// delay is the result of the last round that had enough answers.
 	delay time.Duration
 }
 
-func (e *queueDelayEstimator) recordAnswer(delay time.Duration) {
-	if delay = max(delay, 1); e.minDelay == 0 || delay < e.minDelay {
-		e.minDelay = delay
+// recordAnswer takes the answer to a probe of the current round. isRandom is true for one of the latencyProber.
+func (e *queueDelayEstimator) recordAnswer(v *viewer, delay, now time.Duration, isRandom bool) {
+	index := slices.IndexFunc(e.panel, func(member panelMember) bool { return member.viewer == v })
+	if index >= 0 && e.panel[index].isInRound {
+		member := &e.panel[index]
+		member.minDelay, member.isInRound = min(member.minDelay, delay), false
+		if e.answerCount++; e.answerCount == 1 || delay-member.minDelay < e.minExcess {
+			e.minExcess = delay - member.minDelay
+		}
+	} else if index < 0 && isRandom && (!e.isSurging || len(e.panel) < 2*minProbeCount || now-e.renewedAt >= surgeRenewalInterval) {
+		e.panel, e.renewedAt = append(e.panel[max(len(e.panel)+1-maxPanelSize, 0):], panelMember{viewer: v, minDelay: delay}), now
 	}
 }
 
-// discardSample also forgets the last result.
-func (e *queueDelayEstimator) discardSample() { e.probeCount, e.minDelay, e.delay = 0, 0, 0 }
+// endRound updates delay. A queue that outlasts a round leaves the previous result.
+func (e *queueDelayEstimator) endRound() {
+	if e.answerCount >= minProbeCount/2 {
+		e.delay = e.minExcess
+	}
+	// A member that owes an answer may be dead.
+	e.panel = slices.DeleteFunc(e.panel, func(member panelMember) bool { return member.isInRound || member.viewer.closed })
+	if e.answerCount = 0; !e.isSurging || len(e.panel) < minProbeCount {
+		e.delay = 0
+	}
+}
 
-// endSample updates delay if the sample is complete.
-func (e *queueDelayEstimator) endSample(isSurging bool) {
-	if e.probeCount < minProbeCount {
-		return
+// startRound returns the members to probe, of which there are none without a surge.
+func (e *queueDelayEstimator) startRound(isSurging bool) (viewers []*viewer) {
+	if e.isSurging = isSurging; !isSurging || len(e.panel) < minProbeCount {
+		return nil
 	}
-	minDelay := e.minDelay
-	if e.probeCount, e.minDelay = 0, 0; minDelay == 0 {
-		return
-	}
-	excess := minDelay - e.baseline
-	if e.calmCount < calmSampleCount {
-		if !isSurging {
-			e.calmCount++
-			e.baseline += excess / time.Duration(e.calmCount)
+	for _, index := range rand.Perm(len(e.panel)) {
+		if member := &e.panel[index]; len(viewers) < minProbeCount && !member.viewer.probed && !member.viewer.closed {
+			member.isInRound, viewers = true, append(viewers, member.viewer)
 		}
-		return
 	}
-	weight := calmSampleWeight
-	if isSurging {
-		weight = surgeSampleWeight
-	}
-	e.baseline += time.Duration(weight * float64(min(excess, maxBaselineStep)))
-	e.delay = max(excess, 0)
+	return viewers
 }
