@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/sys/rawsocket"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/load/measure"
 )
@@ -132,6 +133,9 @@ func TestConnectionsOutlastATotalCut(t *testing.T) {
 		handshakeCount := f.countAnsweredSYNs() - initialCount
 		line := f.finishBench()
 		line.checkRecovery(faultEnd, 0.99, 45)
+		if p99 := line.findP99(measure.RedeemLatency, faultEnd+5, faultEnd+5+windowSeconds); p99 > rawsocket.MinRetransmissionLimit {
+			t.Errorf("the p99 of redemptions is %v, expected at most one retransmission timeout of %v", p99, rawsocket.MinRetransmissionLimit)
+		}
 		line.expectedMissCause = "TCP retransmits only every 16 s"
 		// The opens include those of joiners, whose connections are new.
 		line.checkP99(measure.RedeemLatency, faultEnd+5, faultEnd+5+windowSeconds)
