@@ -125,6 +125,8 @@ func TestBrokerChangeThatWasDelayedAfterItsStartUndoesNoLaterOne(t *testing.T) {
 	testutil.RequireEqual(t, "status of the repeat", current.callUntilFinal(http.MethodPut, path, "drain", `{"draining": true}`), http.StatusOK)
 	testutil.RequireEqual(t, "status of the cancellation", current.callUntilFinal(http.MethodPut, path, "cancel", `{}`), http.StatusOK)
 	testutil.RequireNoError(t, h.Resume(cluster.Broker(delayedID)))
-	testutil.Must(http.ReadResponse(bufio.NewReader(delayed), nil)).Body.Close()
+	response, err := http.ReadResponse(bufio.NewReader(delayed), nil)
+	testutil.RequireNoError(t, err)
+	response.Body.Close()
 	testutil.RequireEqual(t, "draining", testutil.Must(testutil.Must(h.admin.GetBestStatus(h.ctx)).FindBroker(hungID)).Draining, false)
 }
