@@ -26,7 +26,7 @@ until all others have answered. That rule protects acknowledged writes, so it st
 
 Without the table, all identities are as before, so clusters that earlier releases restored keep working. Their old disks are not recognized until the next restore.
 
-What remains: a majority of old disks can serve billing, and gateways without the new file, between its first boot and the first dials of the restored brokers.
+What remains: a majority of old disks can serve billing, and gateways without the new file, between its first boot and the first dials of the restored brokers. `TestMajorityOfDisksFromBeforeARestoreTakesNoDeposit` shows that, and is expected to fail.
 
 The cost is that a restore always rewrites `chunkpay.toml`, which release 0.4 then refuses.
 

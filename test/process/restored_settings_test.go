@@ -135,3 +135,25 @@ func TestKeyIsNotRetiredWhileAnOutageDelaysItsSeal(t *testing.T) {
 	})
 	testutil.RequireEqual(t, "escrow of the old key's chain at its retirement", h.readBalance(payer).Escrow, 0)
 }
+
+func TestKillSwitchOutlastsARotationDuringTheOutage(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t)
+	h.waitUntil("the gateway has the admin keys", func() bool {
+		_, err := os.Stat(h.Config.ResolvePath("state/gateway-1/notice.json"))
+		return err == nil
+	})
+	h.applyToBrokers(h.Kill)
+	h.requireOutput("settings --rollout 0", true, "A signed order limits the rollout to 0%")
+	h.requireOutput("rotate-admin-key", true, "")
+	h.requireOutput("rotate-admin-key --retire-others", true, "")
+	h.restartBrokers()
+	h.requireOutput("settings --price 110", true, "")
+	late := h.connectRouter()
+	h.waitForMetadata(late, "price 110", func(metadata *wire.Metadata) bool { return metadata.Parameters.Price == 110 })
+	var violation error
+	if percent := late.Metadata().RolloutPercent; percent != 0 {
+		violation = fmt.Errorf("a gateway that has missed the order gets the rollout %d%%", percent)
+	}
+	testutil.ExpectBug(t, "K79", violation)
+}
