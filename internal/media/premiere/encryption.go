@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"os"
 	"path"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -34,7 +35,7 @@ func listWithheldKeys(ctx context.Context, originDirectory string, title *manife
 	}
 	// The top playlists come first, so that the others can import their variables.
 	paths := slices.DeleteFunc(slices.Clone(files), func(name string) bool { return !playlist.IsHLSPath(name) })
-	imports, isNamed := map[string]string{}, map[string]bool{}
+	imports, mediaByPath := map[string]string{}, map[string][]playlist.Reference{}
 	for index := 0; index < len(paths); index++ {
 		name := paths[index]
 		data, err := fs.ReadFile(titles, title.Name()+"/"+name)
@@ -55,7 +56,9 @@ func listWithheldKeys(ctx context.Context, originDirectory string, title *manife
 		keys = append(keys, playlistKeys...)
 		for _, reference := range document.References {
 			for _, named := range listPossiblePaths(name, reference.URL) {
-				isNamed[named] = isNamed[named] || reference.Role.IsMedia() && !reference.IsPlaceholder
+				if reference.Role.IsMedia() && !reference.IsPlaceholder {
+					mediaByPath[named] = append(mediaByPath[named], reference)
+				}
 				if reference.Role == playlist.Rendition && slices.Contains(files, named) && !slices.Contains(paths, named) {
 					paths = append(paths, named)
 				}
@@ -64,8 +67,16 @@ func listWithheldKeys(ctx context.Context, originDirectory string, title *manife
 	}
 	// The trick play and the thumbnails of an MPD are in the auxiliary track too.
 	for _, name := range files {
-		if !isNamed[name] && !playlist.IsPath(name) {
+		if mediaByPath[name] == nil && !playlist.IsPath(name) {
 			return nil, fmt.Errorf("no HLS playlist lists %s, and only those show whether every segment is encrypted", name)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(mediaByPath)) {
+		if manifest.ValidatePath(name) != nil {
+			continue
+		}
+		if err := checkUnlistedRanges(filepath.Join(originDirectory, title.Name(), filepath.FromSlash(name)), mediaByPath[name]); err != nil {
+			return nil, fmt.Errorf("%s: %w", name, err)
 		}
 	}
 	slices.Sort(keys)

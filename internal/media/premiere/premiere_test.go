@@ -1,6 +1,7 @@
 package premiere
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -111,6 +112,30 @@ func TestClearTrickPlayIsFoundUnderAnyName(t *testing.T) {
 		_, err := Add(t.Context(), directory, publishtest.PublicKeys[0], newRequest())
 		if (err == nil) != (testCase.expectedError == "") || err != nil && !strings.Contains(err.Error(), testCase.expectedError) {
 			t.Errorf("%+v: error is %v", testCase, err)
+		}
+	}
+}
+
+func TestMediaOutsideTheListedRangesIsRefused(t *testing.T) {
+	const index, clearFragment, segment = "\x00\x00\x00\x0csidx0000", "\x00\x00\x00\x0cmdatlead", "ciphertext"
+	for _, testCase := range []struct{ before, between, after, expectedError string }{
+		{"", "", "", ""},
+		{index, index + index, "\x00\x00\x00\x08mfra", ""},
+		{"clear lead", "", "", "lists bytes 0 to 9"},
+		{index + clearFragment, "", "", "lists bytes 12 to 23"},
+		{"", clearFragment, "", "lists bytes 10 to 21"},
+		{"", "", "clear", "lists bytes 20 to 24"},
+	} {
+		formatSegment := func(precedingText string) string {
+			return fmt.Sprintf("#EXTINF:4,\n#EXT-X-BYTERANGE:%d@%d\nall\n", len(segment), len(precedingText))
+		}
+		directory, head := t.TempDir(), testCase.before+segment+testCase.between
+		publishtest.Publish(t, publishtest.WriteFiles(t, map[string]string{
+			"index.m3u8": "#EXTM3U\n" + remoteKey + formatSegment(testCase.before) + formatSegment(head) + "#EXT-X-ENDLIST\n", "all": head + segment + testCase.after,
+		}), "finale", directory)
+		_, err := Add(t.Context(), directory, publishtest.PublicKeys[0], newRequest())
+		if (err == nil) != (testCase.expectedError == "") || err != nil && !strings.Contains(err.Error(), testCase.expectedError) {
+			t.Errorf("%#v: error is %v", testCase, err)
 		}
 	}
 }
