@@ -121,9 +121,11 @@ func decodeWallet(data []byte) (*walletContents, error) {
 }
 
 // ValidateWallet returns the error with which New refuses a Store whose Open returns data, or nil.
-func ValidateWallet(data []byte) (err error) {
-	if data != nil {
-		_, err = decodeWallet(data)
+// isEmpty is true if the wallet holds neither a token nor a spend, and so may be discarded.
+func ValidateWallet(data []byte) (isEmpty bool, err error) {
+	if data == nil {
+		return true, nil
 	}
-	return err
+	contents, err := decodeWallet(data)
+	return err == nil && contents.pendingSpend == nil && len(contents.claims) == 0, err
 }

@@ -28,8 +28,19 @@ const (
 
 // Connect is peer.Connect with the wallet at walletPath, or with a replacement if that is unusable.
 func Connect(config client.Config, walletPath string) (*peer.Connection, error) {
-	config.Wallet = &replaceableStore{path: walletPath, logger: cmp.Or(config.Logger, slog.Default())}
-	return peer.Connect(config)
+	logger := cmp.Or(config.Logger, slog.Default())
+	config.Wallet = &replaceableStore{path: walletPath, logger: logger}
+	connection, err := peer.Connect(config)
+	if err != nil {
+		return nil, err
+	}
+	go func() {
+		// The wait ends at the latest when the client stops.
+		if err := connection.Client().WaitConnected(context.Background()); errors.Is(err, client.ErrWalletAccount) {
+			logger.Warn("peers are off, because the wallet holds tokens or a spend of another account; run once with that account's login token", "path", walletPath, "error", err)
+		}
+	}()
+	return connection, nil
 }
 
 // replaceableStore is the wallet at path. If that cannot be read, it leaves the file unchanged and uses
@@ -79,8 +90,13 @@ func openWallet(store *client.FileStore) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := client.ValidateWallet(data); err != nil {
+	isEmpty, err := client.ValidateWallet(data)
+	if err != nil {
 		return nil, errors.Join(err, store.Close())
+	}
+	if isEmpty {
+		// It holds only the account of the last login, which may have used the wrong token.
+		return nil, nil
 	}
 	return data, nil
 }

@@ -1,6 +1,7 @@
 package watch_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -210,5 +212,39 @@ func TestTokensThatCannotBeStoredAreReported(t *testing.T) {
 		if err := f.endProcess(process, false); !errors.Is(err, client.ErrEarningsUnknown) || f.reported.TokensUnknown != 3 {
 			t.Errorf("Close returned %v with %d unknown tokens, expected ErrEarningsUnknown and 3", err, f.reported.TokensUnknown)
 		}
+	})
+}
+
+func TestEmptyWalletOfAnotherAccountDoesNotPreventTheLogin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newWalletFixture(t)
+		for _, account := range []string{"carol", "alice"} {
+			connection := testutil.Must(watch.Connect(f.buildConfig(account), f.resolveWallet("film")))
+			testutil.RequireNoError(t, connection.Client().WaitConnected(t.Context()))
+			testutil.RequireNoError(t, connection.Close(t.Context()))
+		}
+	})
+}
+
+func TestTokensOfAnotherAccountAreKeptAndReported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newWalletFixture(t)
+		process := f.startProcess("film")
+		f.setOutage(true)
+		f.earnTokens(process, 3)
+		_ = f.endProcess(process, true)
+		f.setOutage(false)
+
+		var log bytes.Buffer
+		config := f.buildConfig("carol")
+		config.Logger = slog.New(slog.NewTextHandler(&log, nil))
+		connection := testutil.Must(watch.Connect(config, f.resolveWallet("film")))
+		time.Sleep(time.Second)
+		synctest.Wait()
+		if err := connection.Close(t.Context()); !errors.Is(err, client.ErrWalletAccount) || !strings.Contains(log.String(), "peers are off") {
+			t.Errorf("Close returned %v after the log %q, expected ErrWalletAccount and a warning", err, &log)
+		}
+		testutil.RequireNoError(t, f.endProcess(f.startProcess("film"), false))
+		f.requireAccountedTokens()
 	})
 }
