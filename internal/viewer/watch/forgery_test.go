@@ -223,3 +223,23 @@ func TestPlaylistSurvivesAFailureBesideACDNOfSegments(t *testing.T) {
 	})
 	requirePlayback(t, newFixture(t, content.URL+"/t/").startEntry(t), "0")
 }
+
+func TestStitchedKeyLoadsAfterARestart(t *testing.T) {
+	content := startCDN(t)
+	content.addFiles("/t/", signFiles(t, simpleTitle))
+	content.addFiles("/t/", map[string]string{"key": titleFiles["key"]})
+	content.addFiles("/", map[string]string{"stitched": formatMedia(`#EXT-X-KEY:METHOD=AES-128,URI="t/key"`, "t/0.ts")})
+	fixture := newFixture(t, content.URL+"/t/")
+	fixture.options.Stitching = &watch.Stitching{PlaylistURL: content.URL + "/stitched"}
+	viewer, baseURL := fixture.startViewer(t)
+	document := testutil.Must(playlist.Parse("document", []byte(requireBody(t, viewer.FormatEntryURL(baseURL))), playlist.Environment{}))
+	keyURI := document.References[0].URL.RequestURI()
+	testutil.RequireNoError(t, viewer.Close(t.Context()))
+
+	_, baseURL = fixture.startViewer(t)
+	testutil.RequireEqual(t, "key", requireBody(t, baseURL+keyURI), titleFiles["key"])
+	requireStatus(t, baseURL+"/key", http.StatusNotFound)
+	fixture.options.CacheDirectory = t.TempDir()
+	_, baseURL = fixture.startViewer(t)
+	requireStatus(t, baseURL+keyURI, http.StatusNotFound)
+}

@@ -48,7 +48,8 @@ func (v *Viewer) handleRequest(writer http.ResponseWriter, request *http.Request
 		uri = request.URL.RequestURI()
 	}
 	uri, hasPrefix := strings.CutPrefix(uri, v.pathPrefix+"/")
-	target := v.routes.parseLocalURI("/" + uri)
+	uri, hasKeyPrefix := strings.CutPrefix("/"+uri, v.keyPrefix)
+	target := v.routes.parseLocalURI(uri)
 	switch {
 	case !hasPrefix:
 		http.NotFound(writer, request)
@@ -60,6 +61,9 @@ func (v *Viewer) handleRequest(writer http.ResponseWriter, request *http.Request
 		http.Error(writer, fmt.Sprintf("no playlist of the title refers to %s", request.URL.Path), http.StatusNotFound)
 	default:
 		current := &exchange{resource: v.routes.findResource(target), writer: &deferredResponse{ResponseWriter: writer}, request: request, requested: target}
+		if v.stitching != nil && hasKeyPrefix && current.isUnknown {
+			current.role = playlist.Key
+		}
 		current.localRoot = "http://" + request.Host + v.pathPrefix
 		current.upstream = v.routes.addTitleQuery(v.routes.applyClonedHost(target))
 		v.finishResponse(current, v.serveResource(current))

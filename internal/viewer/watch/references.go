@@ -100,6 +100,9 @@ func (v *Viewer) isRelayed(loaded resource) bool {
 
 // formatPlayerURL returns the URL under which the player loads target.
 func (v *Viewer) formatPlayerURL(served *servedPlaylist, target *url.URL, loaded resource) string {
+	if v.isRelayed(loaded) && loaded.role == playlist.Key {
+		return served.localRoot + v.keyPrefix + v.routes.formatLocalURI(target)
+	}
 	if v.isRelayed(loaded) {
 		return served.localRoot + v.routes.formatLocalURI(target)
 	}

@@ -80,6 +80,7 @@ type Viewer struct {
 	stitching    *Stitching
 	entryURL     *url.URL
 	pathPrefix   string
+	keyPrefix    string
 	entitlements *entitlementHolder
 	logger       *slog.Logger
 	hasServedMPD atomic.Bool
@@ -168,6 +169,9 @@ func (v *Viewer) applyStitching() (err error) {
 func (v *Viewer) startPeer(ctx context.Context, options Options) error {
 	if os.MkdirAll(options.CacheDirectory, 0o700) == nil {
 		v.source.SpoolDirectory = options.CacheDirectory
+	}
+	if v.stitching != nil {
+		v.keyPrefix = loadKeyPrefix(options.CacheDirectory)
 	}
 	title, err := v.openTitle(ctx, options)
 	if err != nil {
