@@ -25,9 +25,4 @@ The same mistake was in three more places:
 **Tests.** `TestNoFormOfTitlePlaysForgedBytes` loads every URL of ten HLS and DASH forms, whole and by range, from a CDN that forges every response.
 `TestRedirectCannotReplaceOneFileByAnother` covers the redirect.
 
-**After a second test.** A tester (a model) of this fix found two more cases.
-
-- A CDN's redirect chooses the value of a `QUERYPARAM` variable, which is written into the verified playlist. With NUL in it, ffmpeg read further segments. Every control character and line
-  separator is now refused there (`TestRedirectCannotAddLinesThroughAVariable`).
-- The fix refused a root-relative advert under an absolute base URL, which `publish` reports as external because it does not know the playlist's host. Where that is in doubt, a file that
-  is not optional and not listed is an advert (`TestRootRelativeAdvertUnderABaseURLPlays`).
+A test of this fix found K147 and K149.

@@ -13,5 +13,4 @@ Found by a tester (a model), against the unchanged `watch`.
 **Tests.** `TestSilentHTTP2ConnectionIsReplaced`, `TestHungHostDelaysOneReadAndReturnsLater` and `TestAudioReadAfterASeekDoesNotWaitForASilentUploader`.
 The playback test of alternate audio reads 23 s ahead, and now states that with `SetPlayhead`.
 
-**After a second test.** A tester (a model) found that a playlist got 404 after one failure of its host, since the alternative had only the segments. That was an old bug, but keeping the alternative
-removed its time limit. After an alternative's refusal, the playlist is now requested from its own host (`TestPlaylistSurvivesAFailureBesideACDNOfSegments`).
+A test of this fix found K148.
