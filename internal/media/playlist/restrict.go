@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -21,6 +22,9 @@ type Restriction struct {
 // maxURILineSize is the number of bytes that ffmpeg keeps of a line. A truncated URI can have another host.
 const maxURILineSize = 4095
 
+// MinRangeSize is less than any MP4 fragment or TS packet. From shorter ranges of verified files, a player would join any bytes that a stitcher chooses.
+const MinRangeSize = 64
+
 const (
 	// plainCharacter cannot start a scheme, a host, an escape or an XML entity.
 	plainCharacter = `[\pL\pN\pM_.~%=,;+@!*'()\[\]-]`
@@ -35,7 +39,8 @@ var (
 	// relativePattern matches the first path segment of a URL that keeps the host of its base.
 	relativePattern = regexp.MustCompile(`^($|\?|` + segmentElement + `(` + segmentElement + `| )*($|[/?]))`)
 
-	uriNamePattern = regexp.MustCompile(`(?i)[:,\s]URI\s*=`)
+	rangeSizePattern = regexp.MustCompile(`(?i)BYTERANGE\s*[:=]\s*"?(\d*)`)
+	uriNamePattern   = regexp.MustCompile(`(?i)[:,\s]URI\s*=`)
 )
 
 // plainTags are the tags without a URI that a restricted playlist keeps: those of the standard, and common advert cues.
@@ -44,6 +49,8 @@ var plainTags = strings.Fields(`#EXTM3U #EXTINF #EXT-X-VERSION #EXT-X-INDEPENDEN
 	#EXT-X-BYTERANGE #EXT-X-DISCONTINUITY #EXT-X-PROGRAM-DATE-TIME #EXT-X-GAP #EXT-X-BITRATE #EXT-X-SKIP #EXT-X-STREAM-INF #EXT-X-ALLOW-CACHE
 	#EXT-X-IMAGES-ONLY #EXT-X-TILES #EXT-X-CUE #EXT-X-CUE-OUT #EXT-X-CUE-OUT-CONT #EXT-X-CUE-SPAN #EXT-X-CUE-IN #EXT-X-ASSET #EXT-X-SCTE35
 	#EXT-X-SPLICEPOINT-SCTE35 #EXT-OATCLS-SCTE35`)
+
+var rangeTags = []string{"#EXT-X-BYTERANGE", "#EXT-X-MAP", "#EXT-X-PART"}
 
 // Apply writes a playlist or an MPD again, with only the tags or elements that it knows. It fails if a
 // URL other than that of a key could leave both the document's own host and the allowed ones.
@@ -76,6 +83,12 @@ func (r Restriction) Apply(data []byte) ([]byte, error) {
 		// A player may search for a tag anywhere in the text, or look for a URI in any attribute list.
 		if strings.Contains(line[1:], "#EXT") || isPlainTag && uriNamePattern.MatchString(line) || tag == "#EXT-X-DEFINE" && !tagPattern.MatchString(line) {
 			return nil, fmt.Errorf("%s:%d: the line contains a second tag, an unexpected URI attribute or a malformed variable", r.Name, index+1)
+		}
+		for _, match := range rangeSizePattern.FindAllStringSubmatch(line, -1) {
+			size, err := strconv.ParseInt(match[1], 10, 64)
+			if slices.Contains(rangeTags, tag) && (err != nil || size < MinRangeSize) {
+				return nil, fmt.Errorf("%s:%d: the byte range has the length %q, expected at least %d", r.Name, index+1, match[1], MinRangeSize)
+			}
 		}
 		output.WriteString(line + "\n")
 	}

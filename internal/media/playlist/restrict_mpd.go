@@ -5,6 +5,7 @@ import (
 	"encoding/xml"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -91,6 +92,8 @@ func (r *mpdRestrictor) restrictTag(e *element, scope elementScope) (xml.StartEl
 	}
 	for _, attribute := range e.Attr {
 		switch name := strings.ToLower(attribute.Name.Local); {
+		case name == "mediarange" && !isLongRange(attribute.Value):
+			return tag, fmt.Errorf("%s:%d: mediaRange is %.80q, expected FIRST-LAST with at least %d bytes", r.Name, e.line, attribute.Value, MinRangeSize)
 		case attribute.Name.Space == "xmlns" && !slices.Contains(urlAttributes, name):
 		case name == "href" && strings.HasPrefix(attribute.Value, "urn:"): // It marks an empty remote element.
 		case slices.Contains(urlAttributes, name), scope.isInEventStream && slices.Contains(eventURLAttributes, name):
@@ -110,6 +113,13 @@ func (r *mpdRestrictor) restrictTag(e *element, scope elementScope) (xml.StartEl
 		r.idErr = fmt.Errorf("%s:%d: Representation ID %.80q starts a URL, so it must be a relative path", r.Name, e.line, e.getAttribute("id"))
 	}
 	return tag, nil
+}
+
+func isLongRange(text string) bool {
+	firstText, lastText, _ := strings.Cut(text, "-")
+	first, firstErr := strconv.ParseUint(firstText, 10, 62)
+	last, lastErr := strconv.ParseUint(lastText, 10, 62)
+	return firstErr == nil && lastErr == nil && last+1 >= first+MinRangeSize
 }
 
 // hasPlainID reports whether the ID of a Representation keeps any URL relative whose first segment contains it.

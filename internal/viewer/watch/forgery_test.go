@@ -243,3 +243,34 @@ func TestStitchedKeyLoadsAfterARestart(t *testing.T) {
 	_, baseURL = fixture.startViewer(t)
 	requireStatus(t, baseURL+keyURI, http.StatusNotFound)
 }
+
+func TestStitcherCannotJoinSingleBytesOfVerifiedFiles(t *testing.T) {
+	content, media := startCDN(t), strings.Repeat("0123456789", 20)
+	content.addFiles("/t/", signFiles(t, map[string]string{"a.m3u8": formatMedia("0.ts"), "0.ts": media}))
+	startStitched := func(document string) string {
+		content.addFiles("/", map[string]string{"stitched": document})
+		fixture := newFixture(t, content.URL+"/t/")
+		fixture.options.Stitching = &watch.Stitching{PlaylistURL: content.URL + "/stitched"}
+		return fixture.startEntry(t)
+	}
+	formatMPD := func(mediaRange string) string {
+		return `<MPD><Period duration="PT1S"><AdaptationSet><Representation><SegmentList><SegmentURL media="t/0.ts" mediaRange="` + mediaRange +
+			`"/></SegmentList></Representation></AdaptationSet></Period></MPD>`
+	}
+	for _, document := range []string{
+		formatMedia("#EXT-X-BYTERANGE:63@1", "t/0.ts"), formatMedia(`#EXT-X-MAP:URI="t/0.ts",BYTERANGE="1@1",BYTERANGE="64@1"`),
+		formatMedia(`#EXT-X-PART:DURATION=1,URI="t/0.ts",BYTERANGE="1@1"`), formatMPD("1-63"), formatMPD("199-"),
+	} {
+		if status, _, _ := fetchFile(t, startStitched(document)); status != http.StatusBadGateway {
+			t.Errorf("%q: status %d, expected 502", document, status)
+		}
+	}
+	requireStatus(t, startStitched(formatMPD("1-64")), http.StatusOK)
+	segmentURL := listURLs(t, startStitched(formatMedia("#EXT-X-BYTERANGE:64@199", "t/0.ts")))[0]
+	for header, expected := range map[string]string{"bytes=199-262": "", "bytes=100-262": media[100:], "bytes=199-": "9", "bytes=1-64": media[1:65]} {
+		status, body, _ := fetchFile(t, segmentURL, "Range", header)
+		if expected == "" && status != http.StatusBadGateway || expected != "" && body != expected {
+			t.Errorf("%s: status %d with %q, expected %q", header, status, body, expected)
+		}
+	}
+}
