@@ -48,7 +48,9 @@ It is watched for 2 minutes after it has throttled, since one run collapsed when
 ## What remains
 
 A burst that takes the queue past 200 ms within one second still fills it. It then ends unaided, but a join wave's backlog can take more than 150 s.
-With the throttle and the builds that followed it, the queue filled in 3 of 7 runs of the join wave, and in 4 of 8 with the slow broker. The wave's three were among its last four, which had the clients' additional dials for a hung gateway. Six of those seven missed 150 s or were stopped. `TestJoinWaveRecoversFromAFullQueue` fills the queue on purpose, and is expected to fail. It takes 7 minutes, so CI does not run it.
+With the throttle and the builds that followed it, the queue filled in 4 of 10 runs of the join wave, and in 6 of 10 with the slow broker. Nine of those ten missed 150 s or were stopped.
+The last five runs had [the final estimate of the queue](K158-distant-joiners.md), and no priority over other work. The wave took 130 s, 150 s and over 220 s, and the slow broker 170 s and 180 s.
+`TestJoinWaveRecoversFromAFullQueue` fills the queue on purpose, and is expected to fail. It takes 7 minutes, so CI does not run it.
 
 ## Tests
 
