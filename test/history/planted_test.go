@@ -61,7 +61,7 @@ var plantedBugs = []struct {
 	}, []string{"kill"}},
 	{planted.Bug{
 		Name: "invoice takes deposits", File: "ledger/finance.go",
-		Original: ", funds.getHoldings(account, payword.Cash)-funds.cashDeposits)", Replacement: ", funds.getHoldings(account, payword.Cash))",
+		Original: "account.available.Cash, earnings)", Replacement: "account.available.Cash, earnings+funds.cashDeposits)",
 	}, []string{"kill"}},
 	{planted.Bug{
 		Name: "correction takes half", File: "ledger/finance.go",
