@@ -209,7 +209,7 @@ func (n *connection) restartReplacements(now time.Time) {
 // has read the balance. It releases mutex meanwhile.
 func (n *connection) openVerifiedLink(ctx context.Context, attempt *dialAttempt, checksLedger bool) (*link, error) {
 	// Before its first login, a client knows no other gateway than the one that is failing.
-	fetchesDirectory := !n.gateways.isConfirmed && n.gateways.directory == nil
+	fetchesDirectory := fetchesDirectoryForReplacement && !n.gateways.isConfirmed && n.gateways.directory == nil
 	if err := n.prepareAttempt(ctx, attempt, fetchesDirectory); err != nil {
 		return nil, err
 	}

@@ -23,6 +23,10 @@ var hasOpenFailed bool
 // stalledOpenTime is the age at which a WebSocket that has not opened yields to a speculative dial.
 const stalledOpenTime = loginFailoverDelay * 3 / 4
 
+// A page gets the directory from the address that is failing. If a balancer there answers, the directory may
+// give that balancer another name, under which the stalled WebSocket would block the dial and not be closed.
+const fetchesDirectoryForReplacement = false
+
 var errOpenStalled = errors.New("the WebSocket has not opened before another dial to its URL")
 
 // openingSockets holds the start time of each WebSocket that is connecting. A browser lets only

@@ -233,3 +233,6 @@ func (d *TLSDialer) FetchDirectory(baseURL string) DirectorySource {
 		return DecodeDirectory(data)
 	}
 }
+
+// fetchesDirectoryForReplacement makes a speculative dial before the first login look for other gateways.
+const fetchesDirectoryForReplacement = true

@@ -15,3 +15,6 @@ The read is still omitted where TCP has measured a queue.
 
 **Tests.** `TestOneLateReplyDoesNotBlockALaterFailover` and `TestFirstLoginLeavesAHungAddress`.
 `TestBalancerKeepsAClientOnItsHungGateway` is an expected failure for what remains.
+
+**A regression of this fix.** The fetch of the directory before a speculative first login also ran in pages. Behind a balancer, the directory gave that balancer another name. The browser then queued the
+second dial behind the stalled one, which is closed only for a dial to the same URL, and the login took over 20 s. `TestOtherHostsServeABrowser` failed 9 of 9 runs. Pages no longer make that fetch.
