@@ -65,6 +65,8 @@ describe("a page's loading", { skip: findSkipReason("chrome"), concurrency: 4 },
       isFunded: true,
       forgeryMarker: MARKER,
       bufferSeconds: 10,
+      // The playlist is withheld for as long as the second uploader needs to buffer.
+      shakaConfig: { manifest: { retryParameters: { timeout: 0, connectionTimeout: 0, stallTimeout: 0 } } },
     });
     // The playlist arrives after the session has started, and after the second publication.
     let releasePlaylist;
