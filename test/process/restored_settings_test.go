@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -50,6 +51,27 @@ func TestGatewayFollowsTwoRestoresFromOneCopy(t *testing.T) {
 			h.changePrice(surviving, newPrice)
 		}
 	}
+}
+
+func TestGatewayFollowsAnAbandonedRestore(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t)
+	surviving, earlierPath := h.connectRouter(), filepath.Join(t.TempDir(), "data")
+	h.requireOutput("backup", true, "Archived")
+	h.applyToBrokers(h.Kill)
+	testutil.RequireNoError(t, os.Rename(h.Config.ResolvePath("data"), earlierPath))
+	h.requireOutput("restore", true, "Restored")
+	h.restartBrokers()
+	h.changePrice(surviving, 110)
+
+	h.applyToBrokers(h.Kill)
+	testutil.RequireNoError(t, os.RemoveAll(h.Config.ResolvePath("data")))
+	testutil.RequireNoError(t, os.Rename(earlierPath, h.Config.ResolvePath("data")))
+	abandoned := testutil.Must(config.Load(h.Config.Directory))
+	abandoned.Restore, abandoned.OverrideGeneration = config.Restore{}, abandoned.Restore.Generation
+	testutil.RequireNoError(t, abandoned.Save())
+	h.restartBrokers()
+	h.changePrice(surviving, 120)
 }
 
 func TestRestoreFollowsTheCurrentBrokersAndKeys(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync"
 
+	"github.com/novellastream/chunkpay/internal/base/reload"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
@@ -26,6 +27,9 @@ func Connect(cluster *config.Cluster, network *mtls.Network, options Options) *R
 		id, _ := brokerIDs.Load(address)
 		return network.DialBroker(ctx, config.Node{ID: id.(uint16), Address: address}, wire.BatchProtocol)
 	}
+	if network.Identity.Role == config.RoleGateway {
+		options.getGenerations = followGenerations(cluster)
+	}
 	options.followBrokers = func(r *Router, brokers []wire.BrokerAddress) {
 		network.SetBrokerAddresses(brokers)
 		var addresses []string
@@ -39,6 +43,19 @@ func Connect(cluster *config.Cluster, network *mtls.Network, options Options) *R
 		}
 	}
 	return New(options)
+}
+
+// followGenerations returns Options.getGenerations for a gateway, the only node that keeps running
+// through a restore. It returns nil if cluster has no readable configuration file.
+func followGenerations(cluster *config.Cluster) func() (restore, override uint16) {
+	current, err := reload.New(func() (*config.Cluster, error) { return config.Load(cluster.Directory) })
+	if err != nil {
+		return nil
+	}
+	return func() (restore, override uint16) {
+		loaded := current.Get()
+		return loaded.Restore.Generation, loaded.OverrideGeneration
+	}
 }
 
 // ResolveBroker returns the node to dial for broker. The configuration file

@@ -59,6 +59,8 @@ type link struct {
 	suspectedAt time.Time
 	// superseded is true if, during the suspicion, another broker has claimed one of the shards.
 	superseded bool
+	// metadata is the last one on the current connection, or nil.
+	metadata *wire.Metadata
 	// tracker is nil unless the broker has offered one on the current connection.
 	tracker *trackerChannel
 	// windowDivisor is that of the last wire.PacketWindowDivisor, or 0.
@@ -133,6 +135,7 @@ func (l *link) serveConnection(ctx context.Context) error {
 
 	r.mutex.Lock()
 	clear(l.claims)
+	l.metadata = nil
 	l.suspected, l.superseded = false, false
 	unanswered := l.removeInFlightLocked(nil, func(*batch) bool { return true })
 	r.mutex.Unlock()
@@ -240,7 +243,7 @@ func (l *link) readPackets(reader io.Reader) error {
 		case wire.PacketMetadata:
 			metadata := new(wire.Metadata)
 			if err = codec.Decode(payload, metadata); err == nil {
-				l.router.updateMetadata(metadata)
+				l.handleMetadata(metadata)
 			}
 		case wire.PacketRefusal:
 			err = fmt.Errorf("broker refused the connection: %q", payload)

@@ -41,7 +41,7 @@ type Options struct {
 	// goroutines, possibly concurrently, and never from inside Submit or Flush.
 	// It must not block, and the replies are valid only until it returns.
 	Deliver func(replies []Reply)
-	// OnMetadata, if set, receives each newer revision of the metadata, in order.
+	// OnMetadata, if set, receives each newer revision of the metadata, in order, and a lower one after an abandoned restore.
 	OnMetadata func(*wire.Metadata)
 	// HelloFlags are sent in the hello of each connection, such as wire.HelloPrivileged.
 	HelloFlags byte
@@ -69,6 +69,8 @@ type Options struct {
 
 	// followBrokers, if set, receives the broker list of each new metadata.
 	followBrokers func(*Router, []wire.BrokerAddress)
+	// getGenerations, if set, returns Restore.Generation and OverrideGeneration of the node's configuration.
+	getGenerations func() (restore, override uint16)
 }
 
 // Reply is the answer to the request that was submitted with Tag. Message has
@@ -120,6 +122,9 @@ type Router struct {
 	lateSearchDeadline time.Time
 	// sweeping is true while the deadline goroutine polls.
 	sweeping bool
+	// servingGeneration is that of the metadata of the brokers that serve, if hasServingGeneration.
+	servingGeneration    uint64
+	hasServingGeneration bool
 	// precedence is nil without Options.ShedLoad.
 	precedence *precedenceTable
 	// flushTimes holds the times of the last two calls of FlushWith, the earlier first.
@@ -156,6 +161,9 @@ func New(options Options) *Router {
 	r.flushTimer, r.sendTimer = pacing.NewStoppedTimer(r.Flush), pacing.NewStoppedTimer(r.sendAtWindow)
 	r.SetAddresses(options.Addresses)
 	r.goroutines.Go(r.enforceDeadlines)
+	if options.getGenerations != nil {
+		r.goroutines.Go(r.pollMetadata)
+	}
 	if options.Trackers != nil {
 		r.goroutines.Go(r.sendHeartbeats)
 	}
@@ -305,21 +313,6 @@ func (r *Router) findLeaderLocked(shard uint16) *link {
 		return nil
 	}
 	return leader
-}
-
-func (r *Router) updateMetadata(metadata *wire.Metadata) {
-	r.metadataMutex.Lock()
-	defer r.metadataMutex.Unlock()
-	if current := r.metadata.Load(); current != nil && current.Revision >= metadata.Revision {
-		return
-	}
-	r.metadata.Store(metadata)
-	if r.options.followBrokers != nil {
-		r.options.followBrokers(r, metadata.Brokers)
-	}
-	if r.options.OnMetadata != nil {
-		r.options.OnMetadata(metadata)
-	}
 }
 
 // Close answers every outstanding request and disconnects.

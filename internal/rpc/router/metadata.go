@@ -1,0 +1,100 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/sleep"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
+)
+
+// The highest revision of the metadata wins, and its upper 32 bits are the generation. But the disks to which an operator
+// returns from a restore have a lower generation for good. So a generation counts as abandoned if the node's configuration
+// allows that, and the brokers show it. Either alone would let a broker of an earlier history revert the settings.
+
+const (
+	// settingsShard stores the metadata.
+	settingsShard = 0
+	// metadataPollInterval is how soon a change of the configuration or of the leaders affects the choice.
+	metadataPollInterval = time.Second
+)
+
+func getGeneration(metadata *wire.Metadata) uint64 { return metadata.Revision >> 32 }
+
+// updateServingGenerationLocked takes the generation of the leader of settingsShard, if most connected brokers have no higher
+// one. It keeps the previous value during an election, and never stays below that of a broker that serves a shard.
+func (r *Router) updateServingGenerationLocked() {
+	if leader := r.findLeaderLocked(settingsShard); leader != nil && leader.metadata != nil {
+		generation, voteMargin := getGeneration(leader.metadata), 0
+		for _, l := range r.links {
+			if l.metadata != nil && getGeneration(l.metadata) > generation {
+				voteMargin--
+			} else if l.metadata != nil {
+				voteMargin++
+			}
+		}
+		if voteMargin > 0 {
+			r.servingGeneration, r.hasServingGeneration = generation, true
+		}
+	}
+	for _, l := range r.links {
+		if l.metadata != nil && slices.Max(l.claims) != 0 {
+			r.servingGeneration = max(r.servingGeneration, getGeneration(l.metadata))
+		}
+	}
+}
+
+// selectMetadata returns the highest revision, of the current one and the connected brokers', that is not abandoned, or nil.
+func (r *Router) selectMetadata() (selected *wire.Metadata) {
+	var restoreGeneration, overrideGeneration uint16
+	if r.options.getGenerations != nil {
+		restoreGeneration, overrideGeneration = r.options.getGenerations()
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.updateServingGenerationLocked()
+	candidates := []*wire.Metadata{r.metadata.Load()}
+	for _, l := range r.links {
+		candidates = append(candidates, l.metadata)
+	}
+	for _, candidate := range candidates {
+		if candidate == nil {
+			continue
+		}
+		generation := getGeneration(candidate)
+		isAbandoned := r.hasServingGeneration && generation > max(r.servingGeneration, uint64(restoreGeneration)) && generation <= uint64(overrideGeneration)
+		if !isAbandoned && (selected == nil || candidate.Revision > selected.Revision) {
+			selected = candidate
+		}
+	}
+	return selected
+}
+
+func (l *link) handleMetadata(metadata *wire.Metadata) {
+	l.router.mutex.Lock()
+	l.metadata = metadata
+	l.router.mutex.Unlock()
+	l.router.updateMetadata()
+}
+
+func (r *Router) pollMetadata() {
+	for sleep.For(r.lifetime, metadataPollInterval) == nil {
+		r.updateMetadata()
+	}
+}
+
+func (r *Router) updateMetadata() {
+	r.metadataMutex.Lock()
+	defer r.metadataMutex.Unlock()
+	metadata := r.selectMetadata()
+	if metadata == nil || metadata == r.metadata.Load() {
+		return
+	}
+	r.metadata.Store(metadata)
+	if r.options.followBrokers != nil {
+		r.options.followBrokers(r, metadata.Brokers)
+	}
+	if r.options.OnMetadata != nil {
+		r.options.OnMetadata(metadata)
+	}
+}

@@ -1,0 +1,45 @@
+package router
+
+import (
+	"testing"
+
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
+)
+
+func TestMetadataReturnsToALowerGenerationOnlyAfterAnAbandonedRestore(t *testing.T) {
+	const earlier, changed, later, noLeader = 9, 10, 1<<32 | 5, -1
+	var restoreGeneration, overrideGeneration uint16
+	r := &Router{options: Options{getGenerations: func() (uint16, uint16) { return restoreGeneration, overrideGeneration }}}
+	for _, step := range []struct {
+		description       string
+		restore, override uint16
+		// revisions has one for each connected broker. The leaders are indexes into it.
+		revisions                   []uint64
+		settingsLeader, otherLeader int
+		expected                    uint64
+	}{
+		{"a restore, before any election", 0, 0, []uint64{later}, noLeader, noLeader, later},
+		{"earlier brokers, with an unchanged configuration", 0, 0, []uint64{earlier, earlier}, 0, 1, later},
+		{"earlier brokers, with the restore in the configuration", 1, 1, []uint64{earlier, earlier}, 0, 1, later},
+		{"earlier brokers, while an overridden one serves", 0, 1, []uint64{earlier, earlier, later}, 0, 2, later},
+		{"a new leader that has not read the override", 0, 1, []uint64{earlier, later}, 0, 0, later},
+		{"earlier brokers without a leader", 0, 1, []uint64{earlier, earlier}, noLeader, noLeader, later},
+		{"an abandoned restore", 0, 1, []uint64{earlier, earlier}, 0, 1, earlier},
+		{"a host of the abandoned restore", 0, 1, []uint64{earlier, changed, later}, 0, 1, changed},
+		{"that host during an election", 0, 1, []uint64{earlier, later}, noLeader, noLeader, changed},
+		{"the next restore", 0, 1, []uint64{2 << 32}, noLeader, noLeader, 2 << 32},
+	} {
+		restoreGeneration, overrideGeneration, r.links = step.restore, step.override, nil
+		for _, revision := range step.revisions {
+			r.links = append(r.links, &link{metadata: &wire.Metadata{Revision: revision}, claims: make([]uint64, 2)})
+		}
+		for shard, leader := range []int{step.settingsLeader, step.otherLeader} {
+			if leader != noLeader {
+				r.links[leader].claims[shard] = 1
+			}
+		}
+		if r.updateMetadata(); r.Metadata().Revision != step.expected {
+			t.Fatalf("revision after %s is %#x, expected %#x", step.description, r.Metadata().Revision, step.expected)
+		}
+	}
+}
