@@ -16,4 +16,5 @@ upward correction under 0.4.0 is not.
 ## The model
 
 Testers also found that the fix of K58 had loosened the model. It again excuses a shortfall only for deposits from before version 4, and bounds chargebacks at version 3.
-One dependence remains: to exempt a chain from the check that earnings are never taken, it asks the ledger whether a correction was waiting at the chain's open.
+To exempt a chain from the check that earnings are never taken, it asked the ledger whether a correction was waiting at the chain's open. It now derives that from the requests and the events.
+In 100 seeds, it exempts the same 23,637 chains of promo as the ledger did, and 257 of cash in place of 273.

@@ -42,8 +42,16 @@ Three seeded tests compare longer ones: with both classes, with refunded chains,
 Long runs of the model found two more cases in which a waiting correction took earnings: after a deposit had repaid debt, and after an invoice had received earnings that
 turned out to have paid for use. See `TestDepositThatRepaysDebtLetsNoWaitingCorrectionTakeEarnings` and `TestInvoiceLeavesEarningsThatMayHavePaidWhileACorrectionWaits`.
 
-## What remains
+## Deposits from before the upgrade
 
-In 2 of 1,500 seeds of the model, corrections and chargebacks together take more than the account's deposits, by 0.2% and 0.7%. Both accounts have chargebacks, at version 4, of allowance from
-versions 1 or 2 that was lowered at version 2. The cause has not been found, so it is not proven that only such accounts are affected.
-`TestChargebacksAfterAnUpgradeTakeNoMoreThanTheDeposits` runs the two seeds, and is expected to fail.
+In seeds 878 and 894 of the model, corrections and chargebacks took 0.2% and 0.7% more than the deposits. The suspect was a correction that waited for escrow, but that was a coincidence. The causes
+were in the use of version 3's lists, so only deposits from before the upgrade were affected, and only after an earlier chargeback on the same account.
+
+| Cause | Fix |
+| --- | --- |
+| A chargeback lowered a later top-up's `excess` also by the part that it had matched with a correction. The next deposit then seemed to be used in full, although a correction at version 4 had taken it | What earlier chargebacks have matched raises the limit of the unused part. Where that lowers the amount, it is reported as `shortfall` |
+| The part that a top-up had assumed counted as matched with a correction, which kept it for the top-up's chargeback. A later adjustment then did not count | That part stays unmatched |
+| The chargeback of a deposit with four later top-ups passed its amount to them, but left the adjustments as they were | It updates them too |
+
+The first cause explains both seeds. A new seeded test of histories that span versions 2 to 4 found the other two: 60 of 50,000 accounts lost too much before the fixes, and none of 250,000 after them.
+The model exempts no seed, and passed with 1,500. See `TestChargebacksOfDowngradedAndCancelledTopUpsLeaveNoDebt` and `TestChargebacksAfterAnUpgradeTakeNoMoreThanTheDeposits`.

@@ -130,10 +130,10 @@ func (s *Shard) deductCorrections(row *accountRow, record *depositRecord, amount
 		if lot := &lotRow.value; lot.class == record.class {
 			overlap := min(lot.taken-later.deducted+lot.remaining, max(0, unmatched-later.depositsLeft))
 			taken := min(overlap, lot.taken-later.deducted)
-			// What a top-up has assumed stays with the correction, for the chargeback of that top-up.
+			// What a top-up has assumed stays with the correction, for the chargeback of that top-up, and so is still unmatched.
 			deducted := min(taken, amount-assumed)
 			later.depositsLeft, later.deducted = max(0, later.depositsLeft-unmatched), later.deducted+deducted
-			amount, unmatched = amount-deducted, unmatched-overlap
+			amount, unmatched = amount-deducted, max(assumed, unmatched-overlap)
 			releases = append(releases, release{lotRow, overlap - taken})
 		}
 	}

@@ -14,8 +14,8 @@ import (
 // unrecordedDeposit is what is known of a deposit that precedes the billingHistory.
 type unrecordedDeposit struct {
 	// amount is at least what the deposit added to the start of the history, or had paid for by
-	// then. At most unusedLimit of it was unused.
-	amount, unusedLimit int64
+	// then. At most unusedLimit of it was unused, or up to unusedMargin more.
+	amount, unusedLimit, unusedMargin int64
 	// released is in escrow, and a correction has given it up to the chargeback.
 	released int64
 	// shortfall may belong to amount too.
@@ -56,7 +56,7 @@ func (s *Shard) replayChargeback(row *accountRow, record *depositRecord, referen
 func (s *Shard) omitDeposit(row *accountRow, history *billingHistory, record *depositRecord, reference Reference) (amount, shortfall int64) {
 	records, wasRecorded := s.listBillingRecords(history), record.flags&flagInBillingHistory != 0
 	before, own := history.replayRecords(records), findBillingRecord(records, reference)
-	var unused int64
+	var unused, doubtful int64
 	// The caller inserts the next lot.
 	if lotNumber := s.lots.rowCount + 1; own != nil {
 		own.isChargedBack, own.fingerprint = 1, uint64(lotNumber)
@@ -67,7 +67,8 @@ func (s *Shard) omitDeposit(row *accountRow, history *billingHistory, record *de
 			known = s.deductEarlierLists(row, record, reference)
 		}
 		overlap := min(known.amount, history.droppedOverlap)
-		unused = min(known.amount-overlap, known.unusedLimit, history.baseDeposits)
+		unused = min(known.amount-overlap, known.unusedLimit+known.unusedMargin, history.baseDeposits)
+		doubtful = max(0, unused-known.unusedLimit)
 		history.droppedOverlap, history.baseDeposits = history.droppedOverlap-overlap, history.baseDeposits-unused
 		amount, shortfall = known.amount-overlap-unused+known.released, known.shortfall+overlap
 	}
@@ -78,6 +79,8 @@ func (s *Shard) omitDeposit(row *accountRow, history *billingHistory, record *de
 	} else if record.class == payword.Cash {
 		// No list has the later deposits of cash, so unused is an upper bound, and what the records absorb of it may have been used.
 		shortfall += max(0, unused-fall)
+	} else {
+		shortfall += min(doubtful, max(0, unused-fall))
 	}
 	return amount, shortfall
 }
@@ -85,19 +88,36 @@ func (s *Shard) omitDeposit(row *accountRow, history *billingHistory, record *de
 // deductEarlierLists applies the corrections and top-ups that op.Version3 listed after the deposit of
 // record. Those lists have no common order, so each is deducted as if it had come first.
 func (s *Shard) deductEarlierLists(row *accountRow, record *depositRecord, reference Reference) unrecordedDeposit {
-	amount, assumed, unusedLimit := record.credited, int64(0), int64(math.MaxInt64)
+	amount, assumed, unusedLimit, unusedMargin := record.credited, int64(0), int64(math.MaxInt64), int64(0)
 	if record.class == payword.Allowance {
 		amount += s.readAssumedAllowance(row, reference)
 		mayLackTopUps := s.mayLackLaterTopUps(row, reference)
 		var rest int64
 		rest, unusedLimit = s.deductLaterTopUps(row, reference, amount)
 		if assumed = amount - rest; mayLackTopUps {
+			// This deducts nothing. It lowers correction.depositsLeft for the top-ups that have assumed the deposit.
+			s.deductCorrections(row, record, amount, amount)
 			return unrecordedDeposit{shortfall: rest}
 		}
+		unusedMargin = s.computeUnusedMargin(row, record)
 	}
 	rest, released := s.deductCorrections(row, record, amount, assumed)
 	deducted := amount - rest
-	return unrecordedDeposit{amount: amount - assumed - deducted - released, unusedLimit: unusedLimit, released: released, shortfall: min(assumed, deducted)}
+	return unrecordedDeposit{
+		amount: amount - assumed - deducted - released, unusedLimit: unusedLimit, unusedMargin: unusedMargin, released: released, shortfall: min(assumed, deducted),
+	}
+}
+
+// computeUnusedMargin returns the most that earlier chargebacks have matched with the corrections after the deposit of record.
+// They lowered topUp.excess by that part too, although the allowance may then have remained, as part of this deposit.
+func (s *Shard) computeUnusedMargin(row *accountRow, record *depositRecord) (margin int64) {
+	for _, later := range s.listLaterCorrections(row, record) {
+		// The shortfall includes what the correction released to a chargeback.
+		if lot := &s.lots.readRow(later.lotIndex).value; lot.class == record.class {
+			margin = min(margin+later.deducted+lot.shortfall, MaxAmount)
+		}
+	}
+	return margin
 }
 
 // recordLateUse records that the chains which the correction of lotRow awaited have paid out amount

@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -31,6 +31,11 @@ type financeModel struct {
 	hasVersion3Chargeback map[*modelAccount]bool
 	// isLaterChain has the chains that were opened while a correction or an expiry waited for escrow, and so may spend earnings first.
 	isLaterChain map[payword.ChainID]bool
+	openReclaims map[payword.AccountID][]*modelReclaim
+	// laterPromoChains has the open later chains of promo, until a further reclaim of their account is due.
+	laterPromoChains map[payword.ChainID]Event
+	// expiredAt is the Unix time of the last op.ExpirePromo.
+	expiredAt int64
 }
 
 func (s *simulation) startFinanceModel() {
@@ -38,6 +43,7 @@ func (s *simulation) startFinanceModel() {
 		holdings: map[payword.AccountID]*ClassAmounts{}, earnings: map[payword.AccountID]*ClassAmounts{}, expiring: map[Reference]*op.DepositExpiring{},
 		isLaterChain: map[payword.ChainID]bool{}, isCash: map[Reference]bool{}, precedesVersion4: map[Reference]bool{},
 		exchanged: map[*modelAccount]int64{}, hasVersion3Chargeback: map[*modelAccount]bool{},
+		openReclaims: map[payword.AccountID][]*modelReclaim{}, laterPromoChains: map[payword.ChainID]Event{},
 	}
 	for id := range s.accounts {
 		s.finance.holdings[id], s.finance.earnings[id] = new(ClassAmounts), new(ClassAmounts)
@@ -80,13 +86,19 @@ func (s *simulation) checkEvent(event *Event) {
 	case EventEarned:
 		*earnings += amount
 	case EventEscrowed:
-		shard := s.shards[s.findShard(event.Account)]
-		index, _ := shard.accounts.findRow((*[16]byte)(&event.Account))
-		row := shard.accounts.readRow(index)
-		s.finance.isLaterChain[event.Chain] = shard.version >= op.Version4 && row.value.flags&flagHasLots != 0 && shard.hasWaitingLot(row, class)
+		s.finance.isLaterChain[event.Chain] = s.shards[s.findShard(event.Account)].version >= op.Version4 && s.hasWaitingReclaim(event.Account, class)
+		if s.finance.isLaterChain[event.Chain] && class == payword.Promo {
+			s.finance.laterPromoChains[event.Chain] = *event
+		}
 	case EventSettled:
 		if s.finance.isLaterChain[event.Chain] {
 			*earnings = max(0, *earnings-event.Amount)
+		}
+		if _, isLater := s.finance.laterPromoChains[event.Chain]; isLater {
+			delete(s.finance.laterPromoChains, event.Chain)
+			s.useExpiringDeposits(event.Account, event.Amount, s.now.Unix())
+		} else if class == payword.Promo {
+			s.useExpiringDeposits(event.Account, event.Amount, 0)
 		}
 		*earnings = min(*earnings, *holdings)
 	case EventPromoExpired:
@@ -95,7 +107,12 @@ func (s *simulation) checkEvent(event *Event) {
 			s.t.Errorf("%+v exceeds its deposit, or precedes the expiry at %d", *event, deposit.ExpiresAt)
 		}
 		s.accounts[event.Account].promo += amount
-	case EventAdjusted, EventAllowanceLowered:
+		s.lowerReclaim(event, -amount)
+	case EventAdjusted:
+		s.lowerReclaim(event, -amount)
+	case EventShortfall:
+		s.lowerReclaim(event, event.Amount)
+	case EventAllowanceLowered:
 	default:
 		*earnings = max(0, *earnings+min(amount, 0))
 	}
@@ -136,16 +153,23 @@ func (s *simulation) stepChargeBack() {
 	}
 }
 
-func (s *simulation) sendReclaim(reclaim op.Operation) {
-	if s.sendWrite(reclaim).Code == protocol.CodeOK {
+func (s *simulation) sendReclaim(reclaim op.Operation) (isAccepted bool) {
+	if isAccepted = s.sendWrite(reclaim).Code == protocol.CodeOK; isAccepted {
 		s.finance.reclaims = append(s.finance.reclaims, reclaim)
 	}
+	return isAccepted
 }
 
 func (s *simulation) stepAdjust() {
 	adjust := &op.Adjust{Account: s.drawDevice().account, Reference: s.makeReference(), Amount: -s.drawAmount(), Class: Classes[s.random.IntN(3)]}
 	if s.random.IntN(3) > 0 {
-		s.sendReclaim(adjust)
+		s.addReclaim(adjust.Account, modelReclaim{reference: adjust.Reference, class: adjust.Class, remaining: -adjust.Amount})
+		if !s.sendReclaim(adjust) {
+			s.lowerReclaim(&Event{Account: adjust.Account, Reference: adjust.Reference}, -adjust.Amount)
+		} else if adjust.Class == payword.Promo {
+			s.useExpiringDeposits(adjust.Account, -adjust.Amount, s.finance.expiredAt)
+			s.resetLaterPromoChains(adjust.Account, math.MaxInt64)
+		}
 		return
 	}
 	adjust.Amount = 1 + s.drawAmount()/10
@@ -164,11 +188,20 @@ func (s *simulation) stepDepositExpiring() {
 	s.finance.expiring[deposit.Reference] = new(deposit)
 	amount := s.sendWrite(&deposit).Amount
 	s.accounts[deposit.Account].promo += amount
+	s.addReclaim(deposit.Account, modelReclaim{deposit.Reference, payword.Promo, amount, deposit.ExpiresAt})
 }
 
 func (s *simulation) stepExpirePromo() {
 	s.now = s.now.Add(time.Second)
+	for account, reclaims := range s.finance.openReclaims {
+		for _, reclaim := range reclaims {
+			if reclaim.remaining > 0 && reclaim.expiresAt > s.finance.expiredAt && reclaim.expiresAt <= s.now.Unix() {
+				s.resetLaterPromoChains(account, reclaim.expiresAt)
+			}
+		}
+	}
 	s.expirePromo()
+	s.finance.expiredAt = s.now.Unix()
 }
 
 func (s *simulation) stepPayInvoice() {
@@ -180,8 +213,8 @@ func (s *simulation) stepPayInvoice() {
 }
 
 // finishReclaims subtracts from the model what each reclaim reports once no escrow is left,
-// and every disputable deposit is charged back. excess is not nil if they took too much from an account.
-func (s *simulation) finishReclaims() (excess error) {
+// and every disputable deposit is charged back.
+func (s *simulation) finishReclaims() {
 	// excused is what chargebacks of deposits from before op.Version4 report as shortfall.
 	reclaimed, excused := map[*modelAccount]int64{}, map[*modelAccount]int64{}
 	for _, operation := range s.finance.reclaims {
@@ -207,12 +240,8 @@ func (s *simulation) finishReclaims() (excess error) {
 		if s.finance.hasVersion3Chargeback[model] {
 			maximum += s.finance.exchanged[model]
 		}
-		violation := fmt.Errorf("corrections and chargebacks took %d, expected %d to %d", amount, model.disputable, maximum)
-		if amount+excused[model] < model.disputable {
-			s.t.Error(violation)
-		} else if amount > maximum && !model.hasEarlyChargeback {
-			excess = violation
+		if amount+excused[model] < model.disputable || amount > maximum && !model.hasEarlyChargeback {
+			s.t.Errorf("corrections and chargebacks took %d, expected %d to %d", amount, model.disputable, maximum)
 		}
 	}
-	return excess
 }

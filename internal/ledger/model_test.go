@@ -201,25 +201,12 @@ func TestShardsMatchTheModel(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			if excess := runModel(t, seed); excess != nil && !slices.Contains(seedsWithExcess, seed) {
-				t.Error(excess)
-			}
+			runModel(t, seed)
 		})
 	}
 }
 
-// seedsWithExcess lists the seeds below 1,500 that show what remains of K58.
-var seedsWithExcess = []uint64{878, 894}
-
-func TestChargebacksAfterAnUpgradeTakeNoMoreThanTheDeposits(t *testing.T) {
-	t.Parallel()
-	for _, seed := range seedsWithExcess {
-		testutil.ExpectBug(t, "K58", runModel(t, seed))
-	}
-}
-
-// runModel returns the result of finishReclaims, and reports every other violation to t.
-func runModel(t *testing.T, seed uint64) (excess error) {
+func runModel(t *testing.T, seed uint64) {
 	s := newSimulation(t, seed)
 	s.runSteps(s.random.IntN(2000))
 	s.upgradeShards()
@@ -232,7 +219,7 @@ func runModel(t *testing.T, seed uint64) (excess error) {
 		s.stepChargeBack()
 	}
 	s.serveFor(2 * time.Minute)
-	excess = s.finishReclaims()
+	s.finishReclaims()
 	for id, expected := range s.accounts {
 		balance := s.getBalance(id)
 		actual := modelBalance{paid: balance.Cash + balance.Allowance - balance.Debt, promo: balance.Promo, earned: balance.Earned}
@@ -246,5 +233,4 @@ func runModel(t *testing.T, seed uint64) (excess error) {
 		expectEqual(t, "open chain count in the status", shard.Status().OpenChainCount, 0)
 	}
 	s.expectEqualFollowers()
-	return excess
 }

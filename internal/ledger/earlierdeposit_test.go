@@ -1,0 +1,83 @@
+package ledger
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// Two unused top-ups are downgraded under version 3, and the rest is cancelled after the upgrade.
+func TestChargebacksOfDowngradedAndCancelledTopUpsLeaveNoDebt(t *testing.T) {
+	for _, isInEscrow := range []bool{false, true} {
+		f := newFixture(t, 1)
+		f.applyBatch(0, func(b *Batch) { b.Append(&op.Upgrade{Version: op.Version3}) })
+		a := newOracleAccount(f, 0)
+		first, second := a.depositDisputable(payword.Allowance, 100), a.depositDisputable(payword.Allowance, 200)
+		var terms payword.Terms
+		if isInEscrow {
+			terms = a.escrowAmount(200, 1)
+		}
+		a.lowerAllowance(100)
+		a.depositDisputable(payword.Allowance, 10)
+		f.upgradeShards()
+		a.lowerAllowance(0)
+		a.applyOperation(second)
+		if a.applyOperation(first); isInEscrow {
+			a.redeemChain(terms, 0, true)
+		}
+		expectEqual(t, fmt.Sprint("balance with isInEscrow=", isInEscrow), a.getBalance(a.account), protocol.Balance{})
+	}
+}
+
+// Once every deposit is charged back, an account owes at most its use, whichever versions its history spans.
+func TestChargebacksAfterAnUpgradeTakeNoMoreThanTheDeposits(t *testing.T) {
+	t.Parallel()
+	for seed := range *seedCount {
+		f, random := newFixture(t, 1), rand.New(rand.NewPCG(seed, 0))
+		accounts, chains, traces := make([]*oracleAccount, 500), map[*oracleAccount][]payword.Terms{}, map[*oracleAccount][]string{}
+		for index := range accounts {
+			accounts[index] = newOracleAccount(f, 0)
+		}
+		for version := op.Version2; version <= op.Version4; version++ {
+			f.applyBatch(0, func(b *Batch) { b.Append(&op.Upgrade{Version: version}) })
+			for index, a := range accounts {
+				class := disputableClasses[index%4/3]
+				traces[a] = append(traces[a], fmt.Sprint("version ", version))
+				for range random.IntN(6) {
+					if usable := a.computeUsable(class); usable > 0 && index%2 == 1 && random.IntN(3) == 0 {
+						price := usable - random.Int64N(2)*random.Int64N(usable)
+						chains[a], traces[a] = append(chains[a], a.escrowAmount(price, 1)), append(traces[a], fmt.Sprint("open ", price))
+					}
+					if step := a.drawStep(random, class); version == op.Version4 || step.name != "chargeback" {
+						a.sendStep(step)
+						traces[a] = append(traces[a], fmt.Sprint(a.steps[len(a.steps)-1]))
+					}
+				}
+			}
+		}
+		for _, a := range accounts {
+			chargebacks := listChargebacks(a.steps)
+			for _, index := range random.Perm(len(chargebacks)) {
+				a.sendStep(chargebacks[index])
+				traces[a] = append(traces[a], fmt.Sprint(chargebacks[index]))
+			}
+			for _, terms := range chains[a] {
+				a.redeemChain(terms, 0, true)
+			}
+			var use int64
+			for _, step := range a.steps {
+				if step.name == "use" {
+					use += step.amount
+				}
+			}
+			if total := computeTotal(a.getBalance(a.account)); total < -use {
+				t.Errorf("%q left %d, expected at least %d", traces[a], total, -use)
+			}
+		}
+		f.expectBalanced()
+	}
+}
