@@ -4,9 +4,11 @@ package mtls
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/net/proxy"
@@ -31,7 +33,12 @@ type Network struct {
 	// WrapSocket, if set, replaces the socket of each connection to a broker before its handshake.
 	WrapSocket func(net.Conn) net.Conn
 	// ReadClock, if set, replaces the local clock in the verification of certificates.
-	ReadClock  func() time.Time
+	ReadClock func() time.Time
+	// ReadFallbackClock, if set, is for a node that cannot tell which of two times is correct. A certificate
+	// that fails its verification by one of the two clocks makes the following handshakes use the other.
+	ReadFallbackClock func() time.Time
+	usesFallbackClock atomic.Bool
+
 	tls        *reload.Value[*tls.Config]
 	dialer     proxy.ContextDialer
 	getRestore func() config.Restore
@@ -93,10 +100,9 @@ func (n *Network) DialBroker(ctx context.Context, broker config.Node, protocol s
 		raw = n.WrapSocket(raw)
 	}
 	settings := n.tls.Get().Clone()
-	settings.Time = n.ReadClock
 	settings.ServerName, settings.NextProtos = identity.FormatServerName(), []string{formatProtocol(protocol, n.getRestore())}
 	connection := tls.Client(coalesce.Wrap(rawsocket.Wrap(raw)), settings)
-	if err := completeHandshake(ctx, connection); err != nil {
+	if err := n.completeHandshake(ctx, connection, settings); err != nil {
 		return nil, fmt.Errorf("connect to %v with protocol %s: %w", identity, protocol, err)
 	}
 	return connection, nil
@@ -107,13 +113,12 @@ func (n *Network) DialBroker(ctx context.Context, broker config.Node, protocol s
 // protocols, or empty if the other node named none. On an error, raw is closed.
 func (n *Network) AcceptNode(ctx context.Context, raw net.Conn, protocols ...string) (*tls.Conn, config.Identity, error) {
 	settings := n.tls.Get().Clone()
-	settings.Time = n.ReadClock
 	selectSettings := func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		settings.NextProtos = addOfferedNames(protocols, hello.SupportedProtos)
 		return settings, nil
 	}
 	connection := tls.Server(coalesce.Wrap(rawsocket.Wrap(raw)), &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: selectSettings})
-	if err := completeHandshake(ctx, connection); err != nil {
+	if err := n.completeHandshake(ctx, connection, settings); err != nil {
 		return nil, config.Identity{}, fmt.Errorf("accept node at %v: %w", raw.RemoteAddr(), err)
 	}
 	identity, err := config.ParseIdentity(connection.ConnectionState().PeerCertificates[0].Subject.CommonName)
@@ -146,12 +151,20 @@ func (n *Network) AdminServerTLS() *tls.Config {
 	}
 }
 
-func completeHandshake(ctx context.Context, connection *tls.Conn) error {
+// completeHandshake sets the clock in settings, by which connection verifies certificates.
+func (n *Network) completeHandshake(ctx context.Context, connection *tls.Conn, settings *tls.Config) error {
+	usesFallbackClock := n.usesFallbackClock.Load()
+	if settings.Time = n.ReadClock; usesFallbackClock {
+		settings.Time = n.ReadFallbackClock
+	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	err := connection.HandshakeContext(ctx)
 	if err != nil {
 		connection.NetConn().Close()
+	}
+	if _, isInvalid := errors.AsType[*tls.CertificateVerificationError](err); isInvalid && n.ReadFallbackClock != nil {
+		n.usesFallbackClock.Store(!usesFallbackClock)
 	}
 	return err
 }

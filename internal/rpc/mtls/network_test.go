@@ -2,6 +2,7 @@ package mtls_test
 
 import (
 	"crypto/tls"
+	"fmt"
 	"net"
 	"testing"
 	"time"
@@ -126,5 +127,34 @@ func TestCertificatesAreCheckedByTheGivenClock(t *testing.T) {
 		}
 		raw.Close()
 		listener.Close()
+	}
+}
+
+func TestNodesConnectIfEitherOfTheirClocksIsCorrect(t *testing.T) {
+	cluster := authoritytest.CreateCluster(t)
+	server, client := loadNetwork(t, cluster, config.RoleBroker), loadNetwork(t, cluster, config.RoleGateway)
+	listener := testutil.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	connectNodes := func() bool {
+		dialed := make(chan *tls.Conn)
+		go func() {
+			connection, _ := client.DialBroker(t.Context(), config.Node{ID: 1, Address: listener.Addr().String()}, "test")
+			dialed <- connection
+		}()
+		raw := testutil.Must(listener.Accept())
+		defer raw.Close()
+		_, _, err := server.AcceptNode(t.Context(), raw, "test")
+		if connection := <-dialed; connection != nil {
+			connection.Close()
+		}
+		return err == nil
+	}
+	readWrongClock := func() time.Time { return time.Now().Add(-48 * time.Hour) }
+	for index, clocks := range [][2]func() time.Time{{readWrongClock, time.Now}, {time.Now, readWrongClock}, {readWrongClock, readWrongClock}} {
+		server.ReadClock, server.ReadFallbackClock, client.ReadClock, client.ReadFallbackClock = clocks[0], clocks[1], clocks[0], clocks[1]
+		// Each side can fail once by the wrong clock.
+		connectNodes()
+		connectNodes()
+		testutil.RequireEqual(t, fmt.Sprint("success with the clocks of case ", index), connectNodes(), index < 2)
 	}
 }
