@@ -11,10 +11,8 @@
 A leader whose clock stays unconfirmed for 5 s is degraded, so that a broker with a confirmed one takes its shards. It is not failed: if no clock is confirmed, it keeps them.
 Clamping every entry to the last one's time was rejected, because one jump forwards would then be permanent.
 
-**What remains.** For those 5 s, or while no broker's time is confirmed, a clock that is ahead dates earnings too late. A broker with a clock that is behind and without any replica can accept an expired token for reads.
+**What remains.** [K165](K165-unconfirmed-clock-expires-promo.md) ended the late dates of a clock that is ahead. A broker with a clock that is behind and without any replica can accept an expired token for reads.
 
 **Cost.** More of billing's writes answer `unavailable` in the second after a broker's start. Promo does not expire while half of the members are unreachable, although it funds no new chain.
 
 **Tests.** `TestMinorityOfTheMembersNeitherReplacesNorConfirmsTheTime`, `TestUnconfirmedClockDatesNoBillingAndNoEntryBackwards` and `TestCertificatesAreCheckedByTheGivenClock`.
-
-`TestUnconfirmedClockDatesNoEntryForwards` shows what remains, and is expected to fail.

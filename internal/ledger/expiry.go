@@ -81,6 +81,25 @@ func (s *Shard) HasDuePromo(now time.Time) bool {
 	return s.expiries.hasDue(now.Unix())
 }
 
+// HasOverduePromo reports whether account has promo that is past its date at the time now, but that no
+// op.ExpirePromo has expired. The funding of its chains then depends on the time of the entry.
+func (s *Shard) HasOverduePromo(account payword.AccountID, now time.Time) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index, found := s.funds.findRow((*[16]byte)(&account))
+	if !found {
+		return false
+	}
+	for number := s.funds.readRow(index).value.firstLot; number != 0; {
+		lot := &s.lots.readRow(number - 1).value
+		if lot.isDue == 0 && lot.remaining > 0 && lot.expiresAt <= now.Unix() {
+			return true
+		}
+		number = lot.next
+	}
+	return false
+}
+
 type expiry struct {
 	expiresAt int64
 	lotIndex  uint32

@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/broker/clusterclock"
@@ -84,6 +85,18 @@ func (p *proposal) selectVersion() uint16 {
 	return max(stored, p.pipeline.GetSupportedVersion())
 }
 
+// maxUnconfirmedStep is how far a clock that no other broker confirms may date an entry after the last one.
+const maxUnconfirmedStep = time.Minute
+
+// selectUnconfirmedTime returns now if it is plausible, and otherwise the time of the last entry.
+func selectUnconfirmedTime(state *ledger.Shard, now time.Time) time.Time {
+	last := state.ClampTime(time.Time{})
+	if step := now.Sub(last); last.UnixMilli() != 0 && (step < 0 || step > maxUnconfirmedStep) {
+		return last
+	}
+	return now
+}
+
 // buildEntry appends an operation for each accepted write, and encodes the entry.
 func (p *proposal) buildEntry() {
 	owner, state := p.pipeline, p.shard.Ledger
@@ -95,9 +108,10 @@ func (p *proposal) buildEntry() {
 	}
 	p.maintenance.AppendOperations(p.batch)
 	now, isTimeAgreed := owner.Clock.Read()
+	entryTime := now
 	if !isTimeAgreed {
 		// An agreed time is never clamped, or one entry with a wrong date would decide all later ones.
-		now = state.ClampTime(now)
+		now, entryTime = state.ClampTime(now), selectUnconfirmedTime(state, now)
 	}
 	if !p.maintenance.IsEmpty() && owner.Clock.HasMemberMajority() && state.HasDuePromo(now) {
 		p.batch.Append(&op.ExpirePromo{})
@@ -112,7 +126,7 @@ func (p *proposal) buildEntry() {
 		case r.handler.needsTariff && tariffFailure != nil:
 			r.failure = tariffFailure
 		case r.definition == nil:
-		case r.definition.NeedsClock && !isTimeAgreed:
+		case !isTimeAgreed && (r.definition.NeedsClock || r.opensChains() && state.HasOverduePromo(r.account, now)):
 			r.failure = protocol.Errorf(protocol.CodeUnavailable, "no other broker confirms the clock of broker %d within %v", owner.BrokerID, clusterclock.Tolerance)
 		default:
 			operationCount := p.batch.Len()
@@ -122,7 +136,7 @@ func (p *proposal) buildEntry() {
 		}
 	}
 	if p.batch.Len() > 0 {
-		p.entry = bytes.Clone(p.batch.Finish(now, p.tariff))
+		p.entry = bytes.Clone(p.batch.Finish(entryTime, p.tariff))
 	}
 }
 

@@ -3,7 +3,6 @@ package pipeline
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -130,9 +129,26 @@ func TestUnconfirmedClockDatesNoEntryForwards(t *testing.T) {
 	p.requests = append(p.requests, request{handler: requestHandlers[op.TypeRequest]})
 	p.addOperation(&p.requests[0], op.Request{Operation: &op.Tick{}})
 	p.buildEntry()
-	var violation error
-	if lead := time.Until(time.UnixMilli(testutil.Must(ledger.ReadEntryTime(p.entry)))); lead > time.Hour {
-		violation = fmt.Errorf("the entry is dated %v ahead", lead)
+	testutil.RequireEqual(t, "age of the entry", time.Since(time.UnixMilli(testutil.Must(ledger.ReadEntryTime(p.entry)))).Round(time.Hour), 0)
+}
+
+func TestUnconfirmedClockDecidesNoExpiryOfPromo(t *testing.T) {
+	owner, expiring, lasting := newOfflinePipeline(createCluster(t)), payword.AccountID{1}, payword.AccountID{2}
+	owner.Clock = clusterclock.New(func() time.Time { return time.Now().Add(48 * time.Hour) })
+	applyOperations(t, owner, &op.Upgrade{Version: op.LatestVersion},
+		&op.DepositExpiring{Account: expiring, Reference: op.Reference{1}, Amount: 1000, ExpiresAt: time.Now().Add(24 * time.Hour).Unix()},
+		&op.DepositExpiring{Account: lasting, Reference: op.Reference{2}, Amount: 1000, ExpiresAt: time.Now().Add(72 * time.Hour).Unix()})
+	isRefused := func(account payword.AccountID) bool {
+		p := newProposal(owner)
+		// The offline pipeline has no tariff.
+		handler := *requestHandlers[protocol.TypeOpen]
+		handler.needsTariff = false
+		p.shard, p.requests = owner.shards[0], []request{{account: account, handler: &handler, definition: openDefinition}}
+		p.buildEntry()
+		return p.requests[0].failure != nil && p.requests[0].failure.Reason == protocol.CodeUnavailable
 	}
-	testutil.ExpectBug(t, "K66", violation)
+	testutil.RequireEqual(t, "refusal with promo that may have expired", isRefused(expiring), true)
+	testutil.RequireEqual(t, "refusal with promo that is valid by either time", isRefused(lasting), false)
+	owner.Clock.RecordOffsets([]time.Duration{0}, 2, 3)
+	testutil.RequireEqual(t, "refusal with an agreed time", isRefused(expiring), false)
 }
