@@ -8,11 +8,11 @@ The check used the wall clock, but chains are sealed by serving time, which stan
 
 ## Fix
 
-Three seconds after a key stops signing, or after the upgrade, the leader of shard 0 asks every shard for the latest deadline that any of its unsealed epochs can have, and stores the maximum with the key. A retirement is
+Three seconds after a key stops signing, or after the upgrade, the leader of shard 0 asks every shard for the latest deadline that any of its unsealed epochs can have, and stores them with the key ([K167](K167-outage-delays-key-retirement.md)). A retirement is
 refused until every shard's earliest unsealed epoch has a later deadline, or it has none. A payer's shard drops an epoch only once the payee's shard has sealed it, so an outage of either counts. The check by the clock remains too.
 
-The exact alternative was each shard's next sequence for each other shard, which is 65,536 numbers with 256 shards. One number costs some waiting instead: up to 10 s, or the difference between the shards' serving times, rounded up to an epoch.
-A change of the windows can move the current epoch's deadline, so it discards the stored number. The ledger's state is unchanged.
+The exact alternative was each shard's next sequence for each other shard, which is 65,536 numbers with 256 shards. One number for each shard costs some waiting instead: up to 10 s, rounded up to an epoch.
+A change of the windows can move the current epoch's deadline, so it discards the stored numbers. The ledger's state is unchanged.
 
 ## Test
 

@@ -53,6 +53,8 @@ type SettingsRequest struct {
 	// TitleWidths is ignored. Brokers of 0.3.0 require it, so during a rolling upgrade
 	// no request without it suits every broker.
 	TitleWidths []any `json:"title_widths,omitzero"`
+	// ChangeID is set by the broker, and is equal for all attempts of one call. It may be empty.
+	ChangeID string `json:"-"`
 }
 
 // Windows are the durations in the life of a chain. In a change, 0 keeps the current value.

@@ -1,6 +1,9 @@
 package adminserver
 
 import (
+	"cmp"
+	"crypto/rand"
+	"encoding/hex"
 	"net/http"
 	"strconv"
 
@@ -30,6 +33,8 @@ func (s *Server) handlePutSettings(request *http.Request, log *writeLog) (any, *
 	}
 	body.TitleWidths = nil
 	log.recordStart("settings", body)
+	digest := hashCall(request, cmp.Or(request.Header.Get(admin.HeaderCallID), rand.Text()), body)
+	body.ChangeID = hex.EncodeToString(digest[:8])
 	ctx := request.Context()
 	var settings *admin.Settings
 	failure := s.changeClusterOnce(request, body, func() (failure *protocol.Error) {

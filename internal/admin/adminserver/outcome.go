@@ -178,6 +178,11 @@ func newStoredRefusal(code protocol.Code) *protocol.Error {
 	return protocol.Errorf(code, "another attempt of this call was refused; a new call needs a new %s", admin.HeaderCallID)
 }
 
+func hashCall(request *http.Request, callID string, body any) [sha256.Size]byte {
+	encoded, _ := json.Marshal([]any{callID, request.Method, request.URL.Path, body}) // The body was decoded from JSON.
+	return sha256.Sum256(encoded)
+}
+
 // changeClusterOnce runs change, whose arguments are the path of request and body, unless another
 // attempt of the call has ended. Without a call ID, it only checks that the caller still waits.
 func (s *Server) changeClusterOnce(request *http.Request, body any, change func() *protocol.Error) *protocol.Error {
@@ -188,8 +193,7 @@ func (s *Server) changeClusterOnce(request *http.Request, body any, change func(
 		}
 		return change()
 	}
-	encoded, _ := json.Marshal([]any{callID, request.Method, request.URL.Path, body}) // The body was decoded from JSON.
-	digest := sha256.Sum256(encoded)
+	digest := hashCall(request, callID, body)
 	write := pendingWrite{shard: clusterShard, Request: op.Request{WriteID: op.WriteID{Group: [16]byte(digest[:])}}}
 	replies, failure := s.executeRequests(ctx, []shardRequest{{write.shard, &op.Request{Operation: &op.GetWriteOutcome{ID: write.WriteID}}}})
 	if failure != nil {

@@ -65,18 +65,18 @@ var listSealRangesMethod = defineControlMethod("ListSealRanges", func(_ context.
 	return ranges
 })
 
-// ReadSealRange returns the union of the ranges of all shards.
-func (c *Service) ReadSealRange(ctx context.Context) (ledger.SealRange, *protocol.Error) {
-	union, isRead := ledger.SealRange{Earliest: ledger.NoUnsealedChain}, make([]bool, len(c.Shards))
+// ReadSealRange returns the range of each shard.
+func (c *Service) ReadSealRange(ctx context.Context) ([]ledger.SealRange, *protocol.Error) {
+	ranges, isRead := make([]ledger.SealRange, len(c.Shards)), make([]bool, len(c.Shards))
 	for _, answer := range listSealRangesMethod.callEach(ctx, c, c.listMembers(), struct{}{}) {
 		for shard, next := range answer.result {
-			union, isRead[shard] = ledger.SealRange{Earliest: min(union.Earliest, next.Earliest), Latest: max(union.Latest, next.Latest)}, true
+			ranges[shard], isRead[shard] = next, true
 		}
 	}
 	if shard := slices.Index(isRead, false); shard >= 0 {
-		return union, protocol.Errorf(protocol.CodeUnavailable, "no upgraded leader of shard %d reports which chains are sealed", shard)
+		return nil, protocol.Errorf(protocol.CodeUnavailable, "no upgraded leader of shard %d reports which chains are sealed", shard)
 	}
-	return union, nil
+	return ranges, nil
 }
 
 // checkKeyChange refuses a key that a broker lacks, and the use of a key that

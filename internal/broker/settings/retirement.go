@@ -46,9 +46,9 @@ func (s *storedSettings) needsSealDeadline(key protocol.PublicKey) bool {
 }
 
 // retainSealDeadlines returns those that hold under next. A longer window also delays the seal of the current epoch.
-func (s *storedSettings) retainSealDeadlines(next *admin.Settings) map[uint16]time.Duration {
+func (s *storedSettings) retainSealDeadlines(next *admin.Settings) map[uint16][]int64 {
 	deadlines := maps.Clone(s.SealDeadlines)
-	maps.DeleteFunc(deadlines, func(id uint16, _ time.Duration) bool {
+	maps.DeleteFunc(deadlines, func(id uint16, _ []int64) bool {
 		return id == next.KeyID || !next.HasKey(id) || next.Windows != s.Windows
 	})
 	return deadlines
@@ -57,19 +57,21 @@ func (s *storedSettings) retainSealDeadlines(next *admin.Settings) map[uint16]ti
 // recordSealDeadlines adds the missing ones to next, whose signing key is unchanged since activatedAt.
 func (s *Store) recordSealDeadlines(ctx context.Context, next *storedSettings, activatedAt time.Time) {
 	keys := slices.DeleteFunc(slices.Clone(next.PublicKeys), func(key protocol.PublicKey) bool {
-		return next.SealDeadlines[key.ID] != 0 || !next.needsSealDeadline(key)
+		return next.SealDeadlines[key.ID] != nil || !next.needsSealDeadline(key)
 	})
 	if len(keys) == 0 || time.Since(activatedAt) < propagationTime {
 		return
 	}
-	sealRange, failure := s.ReadSealRange(ctx)
+	sealRanges, failure := s.ReadSealRange(ctx)
 	if failure != nil {
 		return // The next poll repeats it.
 	}
-	deadlines := map[uint16]time.Duration{}
+	deadlines := map[uint16][]int64{}
 	maps.Copy(deadlines, next.SealDeadlines)
 	for _, key := range keys {
-		deadlines[key.ID] = sealRange.Latest
+		for _, sealRange := range sealRanges {
+			deadlines[key.ID] = append(deadlines[key.ID], int64((sealRange.Latest+time.Second-1)/time.Second))
+		}
 	}
 	next.SealDeadlines = deadlines
 }
@@ -81,13 +83,16 @@ func (s *Store) checkChainsSealed(ctx context.Context, current *storedSettings, 
 		if next.HasKey(key.ID) || !current.needsSealDeadline(key) {
 			continue
 		}
-		sealRange, failure := s.ReadSealRange(ctx)
+		sealRanges, failure := s.ReadSealRange(ctx)
 		if failure != nil {
 			return failure
 		}
-		if deadline := current.SealDeadlines[key.ID]; sealRange.Earliest != ledger.NoUnsealedChain && (deadline == 0 || sealRange.Earliest <= deadline) {
-			return protocol.Errorf(protocol.CodeInvalidArgument,
-				"key %d can have redeemable chains, because not all chains from before its replacement are sealed; retire it later, or with force if it has leaked", key.ID)
+		deadlines := current.SealDeadlines[key.ID]
+		for shard, sealRange := range sealRanges {
+			if sealRange.Earliest != ledger.NoUnsealedChain && (shard >= len(deadlines) || sealRange.Earliest <= time.Duration(deadlines[shard])*time.Second) {
+				return protocol.Errorf(protocol.CodeInvalidArgument,
+					"key %d can have redeemable chains, because not all chains from before its replacement are sealed; retire it later, or with force if it has leaked", key.ID)
+			}
 		}
 	}
 	return nil

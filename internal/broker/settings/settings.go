@@ -35,6 +35,8 @@ const (
 	ShardID = 0
 	// recordFormat is the first byte of the record. JSON follows it.
 	recordFormat = 1
+	// maxChangeIDCount limits storedSettings.ChangeIDs.
+	maxChangeIDCount = 64
 
 	pollInterval  = time.Second
 	RetryInterval = 20 * time.Millisecond
@@ -47,12 +49,15 @@ type storedSettings struct {
 	Transition windowTransition `json:"window_transition,omitzero"`
 	// SealTimes has, by key ID, the time by which the key's chains are sealed if the ledger has no outage.
 	SealTimes map[uint16]time.Time `json:"seal_times,omitempty"`
-	// SealDeadlines has, by the ID of a key that no longer signs, a ledger.SealRange.Latest from after its last chain.
-	SealDeadlines map[uint16]time.Duration `json:"seal_deadlines,omitempty"`
+	// SealDeadlines has, by the ID of a key that no longer signs, the ledger.SealRange.Latest of each shard from after its last chain.
+	// The serving times of different shards are not comparable. They are rounded up to seconds, so that the record fits op.MaxPayloadSize.
+	SealDeadlines map[uint16][]int64 `json:"seal_deadlines,omitempty"`
 	// Order is the latest signed order, without its token. It thus outlasts the admin key that signed it.
 	Order auth.RolloutOrder `json:"rollout_order,omitzero"`
 	// AwaitsKeyCheck is true from a restore, which has no keys, until the signing key is known to be installed.
 	AwaitsKeyCheck bool `json:"awaits_key_check,omitempty"`
+	// ChangeIDs has the admin.SettingsRequest.ChangeID of the latest changes, oldest first.
+	ChangeIDs []string `json:"change_ids,omitempty"`
 }
 
 // Active is an immutable version of the settings.
@@ -77,7 +82,9 @@ type Options struct {
 	// Shard is the local copy of ShardID.
 	Shard *shardstate.Shard
 	// Router may be set later, but before the first call that takes a context.
-	Router *router.Router
+	Router interface {
+		Call(ctx context.Context, shard uint16, account payword.AccountID, request, reply protocol.Message) *protocol.Error
+	}
 	// ReadCopies returns the result of GetCopy on each other broker that answers. It may be set as late as Router.
 	ReadCopies func(context.Context) []Copy
 	// IsLeader reports whether the broker serves any shard.
@@ -86,8 +93,8 @@ type Options struct {
 	OnChange func()
 	// GetOrder returns the latest signed order that this broker has verified. It and ReadSealRange may be set like Router.
 	GetOrder func() auth.RolloutOrder
-	// ReadSealRange returns the union of the ranges of all shards, as their leaders have them.
-	ReadSealRange func(context.Context) (ledger.SealRange, *protocol.Error)
+	// ReadSealRange returns the range of each shard, as its leader has it.
+	ReadSealRange func(context.Context) ([]ledger.SealRange, *protocol.Error)
 }
 
 // Store is a broker's view of the settings. Its methods are safe for concurrent use.
@@ -316,71 +323,6 @@ func (s *Store) storeSettings(ctx context.Context, current *Active, next *stored
 		_, failure = s.Read(ctx)
 	}
 	return failure
-}
-
-// KeyCheck returns the reason to refuse the keys of next, or nil.
-type KeyCheck func(ctx context.Context, current, next *admin.Settings) *protocol.Error
-
-// Replace stores request as the revision after request.Revision. A new RolloutPercent supersedes the order that getOrder returns.
-func (s *Store) Replace(ctx context.Context, request admin.SettingsRequest, getOrder func() auth.RolloutOrder, checkKeys KeyCheck) (*admin.Settings, *protocol.Error) {
-	settings := request.Settings
-	settings.Revision++
-	for {
-		current, failure := s.Read(ctx)
-		if failure != nil {
-			return nil, failure
-		}
-		settings.Windows = settings.FillFrom(current.Windows)
-		settings.RolloutSetAtMillis = max(settings.RolloutSetAtMillis, current.RolloutSetAtMillis)
-		if bytes.Equal(encodeSettings(current.Settings), encodeSettings(settings)) {
-			return &settings, nil // An earlier attempt has made this change.
-		}
-		next, failure := s.buildNextSettings(current, &settings, getOrder())
-		if failure == nil && !request.Force {
-			failure = current.checkRetirement(&settings, s.Clock.Now())
-		}
-		if failure == nil && !request.Force {
-			failure = s.checkChainsSealed(ctx, &current.storedSettings, &settings)
-		}
-		if failure == nil {
-			failure = checkKeys(ctx, &current.Settings, &settings)
-		}
-		if failure == nil {
-			// A conflict here may be with an earlier attempt, or with maintainRecord.
-			if failure = s.storeSettings(ctx, current, next); failure != nil && failure.Reason == protocol.CodeConflict {
-				continue
-			}
-		}
-		return &settings, failure
-	}
-}
-
-// buildNextSettings returns the record that changes current to settings, or the reason to refuse that.
-func (s *Store) buildNextSettings(current *Active, settings *admin.Settings, order auth.RolloutOrder) (*storedSettings, *protocol.Error) {
-	if err := s.checkSettings(settings); err != nil {
-		return nil, protocol.Errorf(protocol.CodeInvalidArgument, "%v", err)
-	}
-	if settings.Revision != current.Revision+1 {
-		return nil, protocol.Errorf(protocol.CodeConflict, "settings are at revision %d, not %d", current.Revision, settings.Revision-1)
-	}
-	if settings.RolloutPercent != current.RolloutPercent && settings.RolloutSetAtMillis == current.RolloutSetAtMillis {
-		settings.RolloutSetAtMillis = max(s.Clock.Now().UnixMilli(), current.RolloutSetAtMillis+1, order.IssuedAtMillis, current.Order.IssuedAtMillis)
-	}
-	next := &storedSettings{Settings: *settings, SealTimes: current.computeSealTimes(s.Clock.Now())}
-	next.Windows, next.SealDeadlines = admin.Windows{}, current.retainSealDeadlines(settings)
-	next.AwaitsKeyCheck = current.AwaitsKeyCheck && settings.KeyID == current.KeyID
-	if settings.RolloutSetAtMillis == current.RolloutSetAtMillis {
-		next.Order = current.Order
-	}
-	now, isTimeAgreed := s.Clock.Read()
-	if settings.Windows != current.Windows && (!current.HasWindows || !isTimeAgreed) {
-		return nil, protocol.Errorf(protocol.CodeUnavailable, "the windows can change only once every broker is upgraded and their clocks agree")
-	}
-	if current.HasWindows {
-		next.Windows, next.Transition = current.Windows, current.Transition
-		next.changeWindows(settings.Windows, now)
-	}
-	return next, nil
 }
 
 // callShard sends operation to the leader of ShardID.

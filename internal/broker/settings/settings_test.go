@@ -1,11 +1,13 @@
 package settings
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -46,4 +48,20 @@ func TestKeyIsRetiredOnlyAfterItsLongestLivedChain(t *testing.T) {
 	stored.KeyID = 2
 	testutil.RequireEqual(t, "refusal within the earlier windows", isRefusedAfter(26*time.Hour-time.Second), true)
 	testutil.RequireEqual(t, "refusal after them", isRefusedAfter(26*time.Hour), false)
+}
+
+func TestRetirementComparesEachShardWithItsOwnDeadline(t *testing.T) {
+	// Shard 1 has had an outage, so its serving time is lower.
+	ranges := []ledger.SealRange{{Earliest: 100 * time.Hour, Latest: 125 * time.Hour}, {Earliest: time.Hour, Latest: 26 * time.Hour}}
+	store := Store{Options: Options{ReadSealRange: func(context.Context) ([]ledger.SealRange, *protocol.Error) { return ranges, nil }}}
+	stored := storedSettings{Settings: admin.Settings{KeyID: 2, PublicKeys: []protocol.PublicKey{{ID: 1}, {ID: 2}}}}
+	isRefusedAt := func(firstHours, secondHours int) bool {
+		ranges[0].Earliest, ranges[1].Earliest = time.Duration(firstHours)*time.Hour, time.Duration(secondHours)*time.Hour
+		return store.checkChainsSealed(t.Context(), &stored, &admin.Settings{KeyID: 2, PublicKeys: stored.PublicKeys[1:]}) != nil
+	}
+	testutil.RequireEqual(t, "refusal without deadlines", isRefusedAt(100, 1), true)
+	store.recordSealDeadlines(t.Context(), &stored, time.Time{})
+	testutil.RequireEqual(t, "refusal with chains of shard 0", isRefusedAt(125, 27), true)
+	testutil.RequireEqual(t, "refusal with chains of shard 1", isRefusedAt(126, 26), true)
+	testutil.RequireEqual(t, "refusal without earlier chains", isRefusedAt(126, 27), false)
 }

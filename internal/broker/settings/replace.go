@@ -1,0 +1,82 @@
+package settings
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/config/auth"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// KeyCheck returns the reason to refuse the keys of next, or nil.
+type KeyCheck func(ctx context.Context, current, next *admin.Settings) *protocol.Error
+
+// Replace stores request as the revision after request.Revision. A new RolloutPercent supersedes the order that getOrder returns.
+func (s *Store) Replace(ctx context.Context, request admin.SettingsRequest, getOrder func() auth.RolloutOrder, checkKeys KeyCheck) (*admin.Settings, *protocol.Error) {
+	settings := request.Settings
+	settings.Revision++
+	for {
+		current, failure := s.Read(ctx)
+		if failure != nil {
+			return nil, failure
+		}
+		if slices.Contains(current.ChangeIDs, request.ChangeID) {
+			return new(current.Settings), nil // An earlier attempt has made this change, and others may have followed it.
+		}
+		settings.Windows = settings.FillFrom(current.Windows)
+		settings.RolloutSetAtMillis = max(settings.RolloutSetAtMillis, current.RolloutSetAtMillis)
+		if bytes.Equal(encodeSettings(current.Settings), encodeSettings(settings)) {
+			return &settings, nil // An earlier attempt has made this change.
+		}
+		next, failure := s.buildNextSettings(current, &settings, getOrder())
+		if failure == nil && !request.Force {
+			failure = current.checkRetirement(&settings, s.Clock.Now())
+		}
+		if failure == nil && !request.Force {
+			failure = s.checkChainsSealed(ctx, &current.storedSettings, &settings)
+		}
+		if failure == nil {
+			failure = checkKeys(ctx, &current.Settings, &settings)
+		}
+		if failure == nil {
+			if next.ChangeIDs = current.ChangeIDs; request.ChangeID != "" {
+				next.ChangeIDs = slices.Concat(next.ChangeIDs[max(0, len(next.ChangeIDs)-maxChangeIDCount+1):], []string{request.ChangeID})
+			}
+			// A conflict here may be with an earlier attempt, or with maintainRecord.
+			if failure = s.storeSettings(ctx, current, next); failure != nil && failure.Reason == protocol.CodeConflict {
+				continue
+			}
+		}
+		return &settings, failure
+	}
+}
+
+// buildNextSettings returns the record that changes current to settings, or the reason to refuse that.
+func (s *Store) buildNextSettings(current *Active, settings *admin.Settings, order auth.RolloutOrder) (*storedSettings, *protocol.Error) {
+	if err := s.checkSettings(settings); err != nil {
+		return nil, protocol.Errorf(protocol.CodeInvalidArgument, "%v", err)
+	}
+	if settings.Revision != current.Revision+1 {
+		return nil, protocol.Errorf(protocol.CodeConflict, "settings are at revision %d, not %d", current.Revision, settings.Revision-1)
+	}
+	if settings.RolloutPercent != current.RolloutPercent && settings.RolloutSetAtMillis == current.RolloutSetAtMillis {
+		settings.RolloutSetAtMillis = max(s.Clock.Now().UnixMilli(), current.RolloutSetAtMillis+1, order.IssuedAtMillis, current.Order.IssuedAtMillis)
+	}
+	next := &storedSettings{Settings: *settings, SealTimes: current.computeSealTimes(s.Clock.Now())}
+	next.Windows, next.SealDeadlines = admin.Windows{}, current.retainSealDeadlines(settings)
+	next.AwaitsKeyCheck = current.AwaitsKeyCheck && settings.KeyID == current.KeyID
+	if settings.RolloutSetAtMillis == current.RolloutSetAtMillis {
+		next.Order = current.Order
+	}
+	now, isTimeAgreed := s.Clock.Read()
+	if settings.Windows != current.Windows && (!current.HasWindows || !isTimeAgreed) {
+		return nil, protocol.Errorf(protocol.CodeUnavailable, "the windows can change only once every broker is upgraded and their clocks agree")
+	}
+	if current.HasWindows {
+		next.Windows, next.Transition = current.Windows, current.Transition
+		next.changeWindows(settings.Windows, now)
+	}
+	return next, nil
+}
