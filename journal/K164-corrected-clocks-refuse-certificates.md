@@ -7,8 +7,8 @@
 **Cause.** Certificates were checked by the last agreed time, which survives a jump. Only a poll replaces that time, and the poll needs a handshake.
 
 **Fix.** After a jump, a broker cannot tell which of the two times is correct. A certificate that fails its verification by one makes the following handshakes use the other.
-While the time is agreed, both are that time.
+That also holds while the time is agreed: a first fix used only that time then, and a broker with a correct clock stayed cut off once it had adopted the wrong time of the others.
 
-**Cost.** Each side can lose one handshake. Until its time is confirmed again, a broker accepts a certificate that is valid only by its local clock, as release 0.4.0 always did.
+**Cost.** Each side can lose one handshake. A broker accepts a certificate that is valid only by its local clock, as release 0.4.0 always did.
 
 **Test.** `TestNodesConnectIfEitherOfTheirClocksIsCorrect`.

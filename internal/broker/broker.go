@@ -209,7 +209,7 @@ func newBroker(options Options) (*broker, error) {
 	if b.adminVerifier, err = cluster.LoadAdminVerifier(); err != nil {
 		return nil, err
 	}
-	b.adminVerifier.ReadClock, b.network.ReadClock, b.network.ReadFallbackClock = b.readTokenClock, b.clock.Now, b.clock.ReadAgreedOrLocal
+	b.adminVerifier.ReadClock, b.network.ReadClock, b.network.ReadFallbackClock = b.readTokenClock, b.clock.Now, b.clock.ReadLocal
 	if b.shards, err = shardstate.OpenAll(cluster, options.DataDirectory, b.logger); err != nil {
 		return nil, err
 	}

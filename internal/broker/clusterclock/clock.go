@@ -69,14 +69,6 @@ func (c *Clock) Now() time.Time {
 	return now
 }
 
-// ReadAgreedOrLocal differs from Now after a jump of the local clock, which may have corrected a wrong agreed time.
-func (c *Clock) ReadAgreedOrLocal() time.Time {
-	if now, isAgreed := c.Read(); isAgreed {
-		return now
-	}
-	return c.readLocal()
-}
-
 // RecordOffsets takes the other brokers' times less the local time. It adopts the time that at least
 // minCount clocks, and a majority of those that answered, share. To replace another agreed time, they must
 // be a majority of memberCount. Otherwise it keeps the last agreement and returns false.
