@@ -8,4 +8,7 @@
 
 **Fix.** That of [K165](K165-unconfirmed-clock-expires-promo.md): such a clock no longer moves the date.
 
-**Test.** `TestUnconfirmedClockDatesNoEntryForwards`.
+**What remains.** If all clocks had agreed on the wrong date, a lone broker with the correct time still refuses tokens that expire before that date. Its state equals that of a broker
+whose clock is behind, which must refuse them.
+
+**Tests.** `TestUnconfirmedClockDatesNoEntryForwards`. `TestLoneBrokerChecksTokensByItsCorrectClockAfterAnAgreedWrongDate` is expected to fail.
