@@ -37,7 +37,7 @@ type Network struct {
 	// ReadFallbackClock, if set, is for a node that cannot tell which of two times is correct. A certificate
 	// that fails its verification by one of the two clocks makes the following handshakes use the other.
 	ReadFallbackClock func() time.Time
-	usesFallbackClock atomic.Bool
+	usesFallbackClock *atomic.Bool
 
 	tls        *reload.Value[*tls.Config]
 	dialer     proxy.ContextDialer
@@ -71,7 +71,7 @@ func LoadNetwork(cluster *config.Cluster, identity config.Identity) (*Network, e
 	}
 	network := &Network{
 		Identity: identity, tls: settings, dialer: new(resolve.Dialer), getRestore: followRestore(cluster, identity),
-		addresses: &addressSelector{prefersReplicated: map[uint16]bool{}},
+		addresses: &addressSelector{prefersReplicated: map[uint16]bool{}}, usesFallbackClock: new(atomic.Bool),
 	}
 	if address := os.Getenv(ProxyVariable); address != "" {
 		dialer, err := proxy.SOCKS5("tcp", address, nil, proxy.Direct)
