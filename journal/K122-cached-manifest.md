@@ -11,7 +11,15 @@ so if the old manifest does not list that playlist.
 
 **Cost.** A forged playlist is requested twice before it is reported.
 
-**What remains.** If the top playlist is equal in both publications, it matches the cached manifest, and the page keeps that one. The changed files
-are then refused until the cached manifest has expired and the title is opened again.
+**After a second test.** A tester (a model) published a title again with an equal top playlist. That matched the cached manifest, which the page then
+kept, and no player showed a frame. Until the first segment is looked up, the loader now accepts a later manifest if every playlist that it has verified
+also matches that one. After any later mismatch, it refreshes the manifest in the browser's cache, once for each title.
 
-**Tests.** "plays a title that is published again while its old manifest is cached" in `web/test/loading.test.js`.
+**What remains.** If every playlist before the first segment is equal in both publications, as an MPD may be, the changed segments are refused until the
+title is opened again. Replacing the manifest then would need a comparison of all delivered segments, and a restart of the session under pending reads. That was not attempted.
+
+**Tests.** In `web/test/loading.test.js`: "plays a title that is published again while its old manifest is cached", "a cached manifest is replaced ..." and
+"expected failure, K122".
+
+The test "a title that is published again before Play ..." timed out in some runs, with and without this change. Its second uploader buffered only 4 s ahead, as a viewer
+does that waits for peers. Both uploaders now fill their buffer with `originOnly`, and then switch peers on. The assertions are unchanged.

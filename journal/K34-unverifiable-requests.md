@@ -15,3 +15,5 @@ remains.
 player.
 
 **What remains.** The server of an advert can show any video in it, and native playback is as trustworthy as the CDN.
+
+**Test.** "expected failure, K34" in `web/test/forgery.test.js` shows an advert's altered bytes reach the decoder.

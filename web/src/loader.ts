@@ -8,7 +8,7 @@ import { EntitlementHolder, EXPIRY_MARGIN_MS } from "./entitlement.js";
 import { convertError, ManifestUnavailableError, OriginError } from "./errors.js";
 import { removeUnlistedInterstitials } from "./interstitials.js";
 import { listSuffixes, TitleLocations } from "./locations.js";
-import { decodeText, getDirectory, Manifest, verifyFile } from "./manifest.js";
+import { decodeText, getDirectory, Manifest, ROOT_PATH, verifyFile } from "./manifest.js";
 import { OriginMeter } from "./meter.js";
 import {
   type ByteRange,
@@ -39,7 +39,7 @@ export interface LoaderHost {
   readonly cache: PeerCache;
   /** Aborts when the owner closes. */
   readonly signal: AbortSignal;
-  /** A later publication has replaced the manifest, which happens only before the player has a playlist. */
+  /** A later publication has replaced the manifest, which happens only before the player has a segment. */
   handleManifestChange(): void;
   handlePlayheadChange(): void;
   handleRenditionChange(): void;
@@ -65,10 +65,16 @@ export class TitleLoader {
   #manifestLoading: Promise<Manifest> | undefined;
   /** Whether the browser's cache may hold a manifest of an earlier publication. */
   #isManifestStale = false;
+  #isCachedManifestRefreshed = false;
   /** The latest refresh of the browser's cache. It never rejects. */
   #cacheRefreshing: Promise<void> | undefined;
   /** Whether the player has a playlist, from which all its other URLs follow. */
   #hasPlaylist = false;
+  #topPlaylist: { url: URL; response: HttpResponse } | undefined;
+  /** The verified playlists, until the first segment. */
+  readonly #playlistsByPath = new Map<string, Bytes>();
+  /** Whether a segment has been looked up in the manifest, which must then stay that publication's. */
+  #hasSegment = false;
   /** The text of the player's current top playlist, if that is the title's and has content steering. */
   #steeredPlaylist: string | undefined;
 
@@ -95,12 +101,14 @@ export class TitleLoader {
       this.#publisherKeys,
       this.#isManifestStale,
     ).then(
-      (manifest) => {
+      async (manifest) => {
+        const isCompatible = await this.#matchesVerifiedPlaylists(manifest);
         const previous = this.#manifest;
-        if (previous && (this.#hasPlaylist || previous.isSamePublication(manifest))) return previous;
+        if (previous && (!isCompatible || this.#hasSegment || previous.isSamePublication(manifest))) return previous;
         for (const base of manifest.baseUrls) this.#locations.addBase(new URL(base, this.cdn.titleUrl));
         this.#manifest = manifest;
         if (previous) this.#host.handleManifestChange();
+        this.#findPremiumBitrate(manifest);
         return manifest;
       },
       (error: unknown) => {
@@ -109,6 +117,20 @@ export class TitleLoader {
         throw error;
       },
     ));
+  }
+
+  /** Whether the playlists that the player has are also those of `manifest`. */
+  async #matchesVerifiedPlaylists(manifest: Manifest): Promise<boolean> {
+    try {
+      for (const [path, data] of this.#playlistsByPath) {
+        const [first, ...rest] = await manifest.findChunks(path, WHOLE_FILE);
+        if (!first) return false;
+        await verifyFile([first, ...rest], data);
+      }
+      return true;
+    } catch {
+      return false;
+    }
   }
 
   isPremiumPlaylist(url: string): boolean {
@@ -196,20 +218,29 @@ export class TitleLoader {
         if (manifest === this.#manifest) return manifest;
       }
     });
-    if (!this.#hasPlaylist && manifest.hasPremiumTrack) this.#findPremiumBitrate(manifest, url, response);
+    if (!this.#hasPlaylist) {
+      this.#topPlaylist = { url, response: { ...response, data: response.data.slice(0) } };
+      this.#findPremiumBitrate(manifest);
+    }
     this.#hasPlaylist = true;
     const advertHosts = this.#options.rewrittenPlaylists?.advertHosts;
     return advertHosts ? this.#removeUnlistedInterstitials(response, advertHosts) : response;
   }
 
   #removeUnlistedInterstitials(response: HttpResponse, advertHosts: string[]): HttpResponse {
-    const { text, removedUris } = removeUnlistedInterstitials(decodeText(response.data), response.url, advertHosts);
+    const receivedText = decodeText(response.data);
+    const { text, removedUris } = removeUnlistedInterstitials(receivedText, response.url, advertHosts);
+    if (text === undefined) {
+      const name = response.url.replace(/\?.*/, "").slice(0, MAX_URI_LENGTH);
+      this.#host.reportError(new ChunkpayError("not_listed", `${name} is neither HLS nor well-formed XML in UTF-8`));
+    }
     for (const uri of new Set(removedUris)) {
       const message = `the interstitial ${uri.replace(/\?.*/, "").slice(0, MAX_URI_LENGTH)} is on none of advertHosts`;
       this.#host.reportError(new ChunkpayError("not_listed", message));
     }
-    if (removedUris.length === 0) return response;
-    return { status: response.status, url: response.url, data: new TextEncoder().encode(text).buffer };
+    // A player may decode invalid UTF-8 to other characters than those that were checked.
+    if (text === receivedText && !text.includes("\uFFFD")) return response;
+    return { ...response, data: new TextEncoder().encode(text ?? "").buffer };
   }
 
   async #verifyPlaylist(request: PlayerRequest, response: HttpResponse): Promise<void> {
@@ -226,6 +257,7 @@ export class TitleLoader {
     const chunks = listed ?? (await this.#findChunks(listSuffixes(url), WHOLE_FILE));
     if (!chunks) throw this.#createUnlistedError(url);
     await this.#watchIntegrity(request, verifyFile(chunks, new Uint8Array(response.data)));
+    if (!this.#hasSegment) this.#playlistsByPath.set(chunks[0].path, new Uint8Array(response.data.slice(0)));
     const responseUrl = new URL(response.url);
     if (RELATIVE_URI_PATTERN.test(text)) this.#checkRedirect(responseUrl, chunks[0].path);
     const titleUrls = (this.#manifest?.baseUrls ?? []).map((base) => new URL(base, responseUrl));
@@ -246,7 +278,9 @@ export class TitleLoader {
       throw new ChunkpayError("integrity", `${path} was loaded from the directory "${directory}" of another rendition`);
   }
 
-  #findPremiumBitrate(manifest: Manifest, url: URL, response: HttpResponse): void {
+  #findPremiumBitrate(manifest: Manifest): void {
+    if (!this.#topPlaylist || (!manifest.hasPremiumTrack && this.premiumBitsPerSecond === Infinity)) return;
+    const { url, response } = this.#topPlaylist;
     const isPremiumRepresentation = (name: string) =>
       this.#locations.listPaths(url).some((path) => manifest.isPremiumTrack(`${path}#${name}`));
     const isPremiumPlaylist = (uri: string) => this.isPremiumPlaylist(new URL(uri, response.url).href);
@@ -276,6 +310,8 @@ export class TitleLoader {
       const range = parseRange(request) ?? WHOLE_FILE;
       // The manifest may add locations.
       await this.loadManifest();
+      this.#hasSegment = true;
+      this.#playlistsByPath.clear();
       const chunks = await this.#findChunks(this.#locations.listPaths(url), range);
       if (chunks) return this.#readChunks(request, chunks, send);
       const { rewrittenPlaylists } = this.#options;
@@ -334,11 +370,18 @@ export class TitleLoader {
     } catch (error) {
       if (error instanceof ChunkpayError && error.code === "integrity") {
         this.#cacheRefreshing = this.cdn.refreshCache(request).catch(() => undefined);
-        // Once the player has a playlist of one publication, the manifest must stay that publication's.
-        if (!this.#hasPlaylist) this.#discardManifest();
+        if (!this.#hasSegment) this.#discardManifest();
+        else this.#refreshCachedManifest();
       }
       throw error;
     }
+  }
+
+  /** Lets the next opening of the title find a later publication. */
+  #refreshCachedManifest(): void {
+    if (this.#isCachedManifestRefreshed) return;
+    this.#isCachedManifestRefreshed = true;
+    this.cdn.fetchManifestFile(ROOT_PATH, true).catch(() => (this.#isCachedManifestRefreshed = false));
   }
 
   #discardManifest(): void {

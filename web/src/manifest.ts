@@ -4,7 +4,7 @@ import { type Bytes, computeHash, createVerifier } from "./crypto.js";
 import type { ByteRange } from "./player.js";
 import { ChunkpayError } from "./types.js";
 
-const ROOT_PATH = "chunkpay.manifest";
+export const ROOT_PATH = "chunkpay.manifest";
 const PAGE_DIRECTORY = "chunkpay.pages";
 const MAGIC = "chunkpay manifest\n";
 const VERSION = 1;

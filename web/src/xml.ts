@@ -7,6 +7,8 @@ export function parseXml(text: string): Element {
   const declarations = [...prefixes].map((prefix) => ` xmlns:${prefix}="urn:${prefix}"`).join("");
   const body = text
     .replace(/<\?xml[^>]*>|<!DOCTYPE[^>]*>/g, "")
-    .replace(/&(?!#\w+;|(?:amp|lt|gt|quot|apos);)/g, "&amp;");
+    .replace(/<!\[CDATA\[[^]*?(?:\]\]>|$)|&(?!#\w+;|(?:amp|lt|gt|quot|apos);)/g, (match) =>
+      match === "&" ? "&amp;" : match,
+    );
   return new DOMParser().parseFromString(`<root${declarations}>${body}</root>`, "application/xml").documentElement;
 }

@@ -238,6 +238,17 @@ describe(
       );
     }
 
+    for (const mediaType of ["audio/mpegurl", "application/vnd.apple.mpegurl"]) {
+      const config = { options: { rewrittenPlaylists: { advertHosts: [] } } };
+      addTests(`a source of the media type ${mediaType}`, [["shaka", "hls"]], config, (viewer) => {
+        viewer.config.url = viewer.config.url.replace("master.m3u8", "stream");
+        const playlist = { path: "/short/master.m3u8", headers: { "Content-Type": mediaType } };
+        viewer.cdn.intercept = (request) =>
+          request.path.endsWith("stream") ? playlist : forgeSegments("short")(request);
+        return playAndExpectRefusal(viewer);
+      });
+    }
+
     addTests("a redirect into the directory of another rendition", HLS_PLAYERS, {}, async (viewer) => {
       const title = join(site.cluster.directory, viewer.account);
       const copyRendition = (form, name) =>
@@ -288,6 +299,25 @@ describe(
       await expectRefusal(viewer);
     });
 
+    addTests(
+      "expected failure, K34: the server of an advert chooses its bytes",
+      [["hls", "hls"]],
+      {},
+      async (viewer) => {
+        const { account, cdn, config } = viewer;
+        const edits = editMediaPlaylists((text, name) => insertAdvert(text, name, `${cdn.url}/adverts`));
+        await publishTitle(site.cluster, account, { form: "short", edits });
+        [config.url, config.options.title] = [config.url.replace("short", account), account];
+        cdn.intercept = async ({ path }) => {
+          if (!path.startsWith("/adverts/")) return undefined;
+          const body = await readFile(join(adverts.directory, basename(path)));
+          return { body: path.includes("chunk-stream0") ? addMarker(body) : body };
+        };
+        await waitForForgery(await viewer.open(browser), ({ errors }) => errors.length > 0);
+        assert.ok(viewer.state.forgedAppendCount > 0);
+      },
+    );
+
     const stitch = (viewer, edit) =>
       (viewer.cdn.intercept = ({ path }) => path.includes("/media_") && { alter: (data) => edit(`${data}`, path) });
     const stitchInterstitial = (viewer) =>
@@ -310,6 +340,60 @@ describe(
       stitchInterstitial(viewer);
       await (await viewer.open(browser)).waitUntil("it shows the advert", isAdvertShown);
       assert.deepEqual(viewer.state.errors, []);
+    });
+
+    const formatEventStream = (uri, { attributes = "", content = "", name = "url" } = {}) =>
+      `<EventStream ${attributes} schemeIdUri="urn:mpeg:dash:event:alternativeMPD:insert:2025">${content}<Event id="1"
+      presentationTime="1" duration="4"><InsertPresentation ${name}="${uri}" maxDuration="4"/></Event></EventStream>`;
+    const stitchMpd = (viewer, edit) =>
+      (viewer.cdn.intercept = ({ path }) => path.endsWith(".mpd") && { alter: (data) => edit(`${data}`) });
+    const addEvents = (events) => (text) => text.replace(/<Period[^>]*>/, `$&${events}`);
+    const SHAKA_DASH = [["shaka", "dash"]];
+
+    for (const [name, form, encode = (text) => text] of [
+      ["markup in an attribute", { attributes: 'value="/>"' }],
+      ["an end tag in a comment", { content: "<!-- </EventStream> -->" }],
+      ["an end tag in CDATA", { content: "<![CDATA[</EventStream>]]>" }],
+      ["a prefixed attribute name", { name: "_url" }],
+      ["UTF-16", {}, (text) => Buffer.from(`\uFEFF${text}`, "utf16le")],
+      ["the header of HLS", {}, (text) => `#EXTM3U\n${text}`],
+    ]) {
+      addTests(`a stitched event on an unlisted host, with ${name}`, SHAKA_DASH, createOptIn(), async (viewer) => {
+        const events = formatEventStream(`${adverts.url}/direct.mp4?${viewer.account}`, form);
+        stitchMpd(viewer, (text) => encode(addEvents(events)(text)));
+        const isRequested = () => adverts.requests.some(({ url }) => url.endsWith(`?${viewer.account}`));
+        await viewer.open(browser);
+        await viewer.waitUntil(
+          "it requests the advert, passes it or fails",
+          ({ currentTime, fatalErrors }) => isRequested() || currentTime > 2 || fatalErrors.length > 0,
+        );
+        assert.equal(isRequested(), false);
+      });
+    }
+
+    addTests("a stitched event on a listed host", SHAKA_DASH, {}, async (viewer) => {
+      viewer.config.options.rewrittenPlaylists = { advertHosts: [new URL(adverts.url).host] };
+      stitchMpd(viewer, addEvents(formatEventStream(`${adverts.url}/main.mpd?a=1&amp;b=2`)));
+      await (await viewer.open(browser)).waitUntil("it shows the advert", isAdvertShown);
+      assert.deepEqual(viewer.state.errors, []);
+    });
+
+    addTests("a stitched remote period with CDATA", DASH_PLAYERS.slice(0, 2), {}, async (viewer) => {
+      viewer.config.options.rewrittenPlaylists = { advertHosts: [new URL(adverts.url).host] };
+      const period = (await formatAdvertPeriod()).replace(/(?<=<BaseURL>)[^<]+/, "<![CDATA[$&]]>");
+      const edit = prependPeriod(`<Period xlink:href="${viewer.cdn.url}/period.xml" xlink:actuate="onLoad"/>`);
+      const intercept = stitchMpd(viewer, edit);
+      viewer.cdn.intercept = (request) => (request.path === "/period.xml" ? { body: period } : intercept(request));
+      await (await viewer.open(browser)).waitUntil("it shows the advert", isAdvertShown);
+      assert.deepEqual(viewer.state.errors, []);
+    });
+
+    addTests("a stitched MPD in a data: URI", SHAKA_DASH, createOptIn(), async (viewer) => {
+      const text = await readFile(join(await encodeTitle("short"), "main.mpd"), "utf8");
+      const base = `<BaseURL>${new URL(".", viewer.config.url)}</BaseURL>`;
+      viewer.config.options.titleUrl = viewer.config.url;
+      viewer.config.url = `data:application/dash+xml,${encodeURIComponent(text.replace("<Period", `${base}$&`))}`;
+      await playAndExpectRefusal(viewer);
     });
 
     addTests("a stitched segment in a data: URI", HLS_PLAYERS, createOptIn(), async (viewer) => {

@@ -1,11 +1,15 @@
 // How a page loads its manifest and its module, and where its requests go after a failure.
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { mkdtemp, cp, readFile, writeFile } from "node:fs/promises";
+import { createServer } from "node:net";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { findSkipReason, launchBrowser } from "./browser.js";
+import { waitUntil } from "./cluster.js";
 import { ADD_CLONE, awaitSteering, isSecondHost, signUris } from "./site/chains.js";
+import { GatewayProxy } from "./site/gateway-proxy.js";
 import { Site } from "./site/site.js";
 import { encodeTitle, parseSegmentNumber, publishTitle } from "./site/titles.js";
 
@@ -51,11 +55,14 @@ describe("a page's loading", { skip: findSkipReason("chrome"), concurrency: 4 },
       const uploader = await createViewer(t, {
         title: "film",
         bufferSeconds: 80,
-        options: { settings: { upload: true } },
+        // With peers, it would wait for the other viewers of the title, and buffer only as fast as it plays.
+        options: { settings: { upload: true, originOnly: true } },
       });
       await (
         await uploader.open(browser)
-      ).waitUntil("it has buffered", ({ bufferedEnd, statistics }) => bufferedEnd > 70 && statistics?.connected);
+      ).waitUntil("it has buffered", ({ bufferedEnd, statistics }) => bufferedEnd > 70 && statistics);
+      await uploader.page.evaluate(() => window.chunkpay.updateSettings({ originOnly: false }));
+      await uploader.waitUntil("it is connected", ({ statistics }) => statistics.connected);
       return uploader;
     };
     const oldUploader = await openUploader();
@@ -98,6 +105,41 @@ describe("a page's loading", { skip: findSkipReason("chrome"), concurrency: 4 },
       assert.deepEqual([viewer.state.errors, viewer.state.fatalErrors], [[], []]);
     });
   }
+
+  /** Opens a title, publishes it again with `edits`, and opens it again with the first manifest in the cache. */
+  async function reopenAfterPublication(t, title, edits) {
+    const viewer = await createViewer(t, { title });
+    viewer.cdn.intercept = ({ path }) => ({
+      headers: { "Cache-Control": path.endsWith(".manifest") ? "max-age=600" : "no-store" },
+    });
+    await publishTitle(site.cluster, title, { form: "short" });
+    await (await viewer.open(browser)).waitForPosition(0.1);
+    await publishTitle(site.cluster, title, { form: "short", edits });
+    await viewer.page.goto("about:blank");
+    await viewer.page.goto(viewer.pageUrl);
+    return viewer;
+  }
+
+  test("a cached manifest is replaced if a new publication keeps only the top playlist", async (t) => {
+    const addLine = (text) => `${text}\n`;
+    const viewer = await reopenAfterPublication(t, "equal-top", { "media_0.m3u8": addLine, "media_1.m3u8": addLine });
+    const isPlaying = () => viewer.page.evaluate(() => document.querySelector("video").currentTime > 1);
+    await viewer.waitUntil("it plays or fails", ({ errors }) => errors.length > 0 || isPlaying());
+    assert.deepEqual(viewer.state.errors, []);
+  });
+
+  test("expected failure, K122: a publication that keeps every playlist plays only at the second opening", async (t) => {
+    const data = await readFile(join(await encodeTitle("short"), "chunk-stream0-00001.m4s"));
+    const edits = { "chunk-stream0-00001.m4s": () => data.fill(MARKER, data.length - 100, data.length - 10) };
+    const viewer = await reopenAfterPublication(t, "equal-playlists", edits);
+    await viewer.waitUntil("it reports an error", ({ errors }) => errors.length > 0);
+    assert.deepEqual(viewer.errorCodes, ["integrity"]);
+    const hasNewManifest = async (url) => {
+      const readManifest = async (cache) => (await fetch(new URL("chunkpay.manifest", url), { cache })).text();
+      return (await readManifest("force-cache")) === (await readManifest("no-store"));
+    };
+    await waitUntil("the cache has the new manifest", () => viewer.page.evaluate(hasNewManifest, viewer.config.url));
+  });
 
   test("a title with a base URL and many auxiliary files plays", async (t) => {
     const viewer = await createViewer(t, { title: "thumbnails", player: "dash" });
@@ -171,6 +213,35 @@ describe("a page's loading", { skip: findSkipReason("chrome"), concurrency: 4 },
       assert.deepEqual(viewer.state.fatalErrors, []);
     });
   }
+
+  test("expected failure, K19: a page does not leave a hung address of its only gateway name", async (t) => {
+    // Chromium resolves localhost to ::1 and 127.0.0.1, in this order.
+    const proxy = await GatewayProxy.start(site.cluster);
+    const { port } = new URL(proxy.url);
+    const sockets = [];
+    const hungServer = createServer((socket) => sockets.push(socket.on("error", () => undefined)));
+    const stopHungServer = () => (hungServer.close(), sockets.forEach((socket) => socket.destroy()));
+    t.after(() => (stopHungServer(), proxy.stop()));
+    try {
+      await once(hungServer.listen(port, "::1"), "listening");
+    } catch (error) {
+      return t.skip(`cannot listen on [::1]:${port}: ${error.code}`);
+    }
+    const viewer = await createViewer(t);
+    Object.assign(viewer.config.options.swarm, {
+      gatewayUrl: `https://localhost:${port}`,
+      socketUrl: `wss://localhost:${port}/v1/connect`,
+    });
+    await viewer.open(browser);
+    await viewer.waitUntil(
+      "it dials again or connects",
+      ({ statistics }) => sockets.length > 1 || statistics?.connected,
+    );
+    assert.deepEqual(proxy.requests, []);
+    // The second address works, as the page finds once the first refuses connections.
+    stopHungServer();
+    await viewer.waitUntil("it is connected", ({ statistics }) => statistics?.connected);
+  });
 
   /** Opens a viewer whose first request for the module breaks, or else hangs. */
   async function openWithFailingModule(t, isBroken) {

@@ -42,8 +42,10 @@ export function attachDash(chunkpay: Chunkpay, player: MediaPlayerClass): void {
 }
 
 function installHooks(getChunkpay: () => Chunkpay, player: MediaPlayerClass): Player {
+  // dash.js 5.0 has no external subtitles.
+  const subtitleSource = player as { getExternalSubtitles?: () => Iterable<{ url: string }> };
   const isPageSubtitle = (url: string) =>
-    Array.from(player.getExternalSubtitles() as Iterable<{ url: string }>).some(
+    Array.from(subtitleSource.getExternalSubtitles?.() ?? []).some(
       (subtitle) =>
         formatLocation(new URL(subtitle.url, document.baseURI)) === formatLocation(new URL(url, document.baseURI)),
     );
@@ -142,7 +144,7 @@ function createLoader(
         }
         // A rule may abandon the request from inside that event.
         if (!pending.delete(abort)) return;
-        const { statusText = "", headerText = "" } = (result.original ?? {}) as Partial<XhrResponse>;
+        const { statusText = "", headerText = "" } = (result.original ?? result) as Partial<XhrResponse>;
         const data = request.responseType === "arraybuffer" ? result.data : decodeText(result.data);
         Object.assign(response, {
           url: result.url,

@@ -3,6 +3,7 @@ import type { Chunkpay } from "../chunkpay.js";
 import { attachTo } from "./attachment.js";
 import { TIMEOUT_STATUS } from "../errors.js";
 import { isHttp } from "../locations.js";
+import { decodeText } from "../manifest.js";
 import { type HttpRequest, type HttpResponse, isSuccess, type Player, type PlayerRequest } from "../player.js";
 
 type Shaka = typeof shaka;
@@ -36,9 +37,8 @@ const UNVERIFIED_TYPES = [
   "PLAYLIST",
   "EVENT_CALLBACK",
 ] as const;
-/** The media types for which Shaka has a parser of HLS or DASH. */
-const PLAYLIST_TYPE_PATTERN =
-  /^(application\/(dash\+xml|x-mpegurl|vnd\.apple\.mpegurl)|audio\/x-mpegurl|video\/vnd\.mpeg\.dash\.mpd)(;|$)/i;
+const HLS_TYPE_PATTERN = /^(application|audio)\/(x-|vnd\.apple\.)?mpegurl\s*(;|$)/i;
+const DASH_TYPE_PATTERN = /^(application\/dash\+xml|video\/vnd\.mpeg\.dash\.mpd)\s*(;|$)/i;
 /** One of these events precedes the first request for an interstitial. */
 const INTERSTITIAL_EVENTS = ["ad-cue-points-changed", "ad-interstitial-preload", "ad-break-started", "ad-started"];
 
@@ -60,7 +60,9 @@ function installHooks(getChunkpay: () => Chunkpay, player: shaka.Player, library
     if (UNVERIFIED_TYPES.some((name) => RequestType[name] === type) || isOfPage || request.method !== "GET") return;
     const kind = type === RequestType.MANIFEST ? "playlist" : "segment";
     for (const url of request.uris) {
-      if (!isHttp(new URL(url, document.baseURI))) await checkOtherScheme(getChunkpay(), kind, url, request);
+      if (isHttp(new URL(url, document.baseURI))) continue;
+      const checkedUrl = await checkOtherScheme(getChunkpay(), kind, url, request);
+      request.uris = request.uris.map((uri) => (uri === url ? checkedUrl : uri));
     }
     if (routes.has(request)) return;
     const { connectionTimeout: connectionTimeoutMs, stallTimeout: stallTimeoutMs } = request.retryParameters;
@@ -86,9 +88,7 @@ function installHooks(getChunkpay: () => Chunkpay, player: shaka.Player, library
       probes.has(originalRequest) &&
       !interstitialRequests.has(originalRequest) &&
       player.getLoadMode() !== library.Player.LoadMode.MEDIA_SOURCE;
-    const mediaType = headers["content-type"] ?? "";
-    if (isSourceProbe && !PLAYLIST_TYPE_PATTERN.test(mediaType))
-      throw new Error(`the source has the media type "${mediaType}", expected that of HLS or DASH`);
+    if (isSourceProbe) headers["content-type"] = selectParsedType(library, headers["content-type"] ?? "");
   });
   const adManager = player.getAdManager();
   const markRequest: shaka.extern.RequestFilter = (_, request) => void interstitialRequests.add(request);
@@ -114,13 +114,20 @@ function installHooks(getChunkpay: () => Chunkpay, player: shaka.Player, library
   };
 }
 
-/** Only HTTP reaches the plugin. So this rejects unless chunkpay passes the response to `url` unchanged. */
+/** Returns a constant for which this build of Shaka has a parser, so that Shaka never interprets the CDN's `mediaType`. */
+function selectParsedType(library: { hls?: object; dash?: object }, mediaType: string): string {
+  if (library.hls && HLS_TYPE_PATTERN.test(mediaType)) return "application/x-mpegurl";
+  if (library.dash && DASH_TYPE_PATTERN.test(mediaType)) return "application/dash+xml";
+  throw new Error(`the source has the media type "${mediaType}", expected one that Shaka parses as HLS or DASH`);
+}
+
+/** Only HTTP reaches the plugin. So this returns a URL with the response that chunkpay gives for `url`, or rejects. */
 async function checkOtherScheme(
   chunkpay: Chunkpay,
   kind: PlayerRequest["kind"],
   url: string,
   request: ShakaRequest,
-): Promise<void> {
+): Promise<string> {
   const response = await chunkpay.load({
     kind,
     url,
@@ -134,7 +141,10 @@ async function checkOtherScheme(
       data: kind === "playlist" ? await (await fetch(url)).arrayBuffer() : new ArrayBuffer(0),
     }),
   });
-  if (!response.original) throw new Error(`chunkpay refused a ${kind} with the scheme ${new URL(url).protocol}`);
+  if (response.original) return url;
+  if (kind === "playlist" && isSuccess(response))
+    return `data:text/plain,${encodeURIComponent(decodeText(response.data))}`;
+  throw new Error(`chunkpay refused a ${kind} with the scheme ${new URL(url).protocol}`);
 }
 
 function limitBandwidth(manager: shaka.extern.AbrManager, getMaxBandwidth: () => number): shaka.extern.AbrManager {
@@ -216,7 +226,8 @@ function createPlugin({ net, util }: Shaka): Plugin {
           return { ...last.response, originalRequest: request, timeMs: last.durationMs };
         if (status === 0) throw createError(Code.HTTP_ERROR, uri, null, type);
         if (!isSuccess(response)) throw createError(Code.BAD_HTTP_STATUS, uri, status, null, {}, type, url);
-        return { uri: url, originalUri: uri, originalRequest: request, data, status, headers: {}, timeMs: durationMs };
+        const headers = kind === "playlist" && "response" in last ? last.response.headers : {};
+        return { uri: url, originalUri: uri, originalRequest: request, data, status, headers, timeMs: durationMs };
       });
     return new util.AbortableOperation(loading, () => {
       controller.abort();

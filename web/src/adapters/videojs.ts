@@ -20,6 +20,8 @@ interface Vhs {
   playlists: { main?: { playlists?: { id: string; attributes?: { BANDWIDTH?: number }; disabled?: boolean }[] } };
 }
 
+/** The first version whose VHS sets `requestType`, without which a key and a segment look alike. */
+const MIN_VERSION = "8.11.8";
 /** The timeout that VHS gives a request that names none. */
 const DEFAULT_TIMEOUT_MS = 45_000;
 
@@ -35,6 +37,7 @@ export function attachVideojs(chunkpay: Chunkpay, player: ReturnType<typeof vide
 }
 
 function installHooks(getChunkpay: () => Chunkpay, player: ReturnType<typeof videojs>): Player {
+  checkVersion(player);
   let limit = Infinity;
   /** Applies `limit` to the current source, once it has made its first selection. */
   let applyLimit: (() => void) | undefined;
@@ -60,6 +63,12 @@ function installHooks(getChunkpay: () => Chunkpay, player: ReturnType<typeof vid
       applyLimit?.();
     },
   };
+}
+
+function checkVersion(player: { version?: () => Partial<Record<string, string>> }): void {
+  const version = player.version?.()["video.js"];
+  if (!version || version.localeCompare(MIN_VERSION, "en", { numeric: true }) < 0)
+    throw new TypeError(`the version of video.js is ${version ?? "unknown"}, expected ${MIN_VERSION} or later`);
 }
 
 /** Wraps `sendRequest`. An `onRequest` hook on a player would disable the page's hooks on `videojs.Vhs.xhr`. */
@@ -147,10 +156,11 @@ function createXhr(chunkpay: Chunkpay, kind: PlayerRequest["kind"], timeoutMs: n
       xhr.dispatchEvent(new ProgressEvent("loadend"));
     },
     send(): void {
-      void chunkpay.load({ ...request, send }).then(({ status, url, data, original, durationMs }) => {
+      void chunkpay.load({ ...request, send }).then((result) => {
+        const { status, url, data, original, durationMs } = result;
         if (signal.aborted) return;
         xhr.requestTime = Date.now() - (original ? originMs : Math.ceil(durationMs));
-        headerText = (original as XhrResponse | undefined)?.headerText ?? "";
+        headerText = ((original ?? result) as Partial<XhrResponse>).headerText ?? "";
         const decodeProbe = () => String.fromCharCode(...new Uint8Array(data.slice(0, CONTAINER_PROBE_BYTES)));
         const text =
           xhr.responseType === "arraybuffer" ? undefined : isContainerProbe ? decodeProbe() : decodeText(data);

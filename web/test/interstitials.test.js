@@ -1,0 +1,33 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { importSource } from "./source.js";
+
+const { removeUnlistedInterstitials } = await importSource("interstitials.ts");
+
+function isKept(attributes) {
+  const text = `#EXTM3U\n#EXT-X-DATERANGE:ID="a",${attributes}\n`;
+  return removeUnlistedInterstitials(text, "https://ads.invalid/index.m3u8", ["ads.invalid"]).text === text;
+}
+
+test("a date range on a listed host is kept", () => {
+  for (const attributes of [
+    'X-ASSET-URI="https://ads.invalid/a.m3u8?b={$c}&d",X-RESUME-OFFSET=0',
+    'X-ASSET-LIST="//ads.invalid?a=1,2" ',
+    'X-ASSET-URI="adverts/a.m3u8"',
+    'X-ASSET-URI="../a.m3u8"',
+    "SCTE35-OUT=0xFC",
+  ])
+    assert.ok(isKept(attributes), attributes);
+});
+
+test("a date range is removed if any player may read another host in it", () => {
+  for (const attributes of [
+    'X-ASSET-URI="https://other.invalid/a.mp4"',
+    'X-ASSET-URI="https://ads.invalid"@other.invalid/a.mp4"',
+    'X-A="X-URI=",X-ASSET-URI="https://other.invalid/a.mp4"',
+    'X-A=X-URI="/a,X-ASSET-URI=https://other.invalid/a.mp4,"',
+    'X-ASSET-URI="data://ads.invalid/,video"',
+    'X-ASSET-URI="/{$host}/a.mp4"',
+  ])
+    assert.ok(!isKept(attributes), attributes);
+});
