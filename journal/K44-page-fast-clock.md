@@ -16,3 +16,5 @@ one has ended.
 **What remains.** Without a ticket, a slow clock is corrected only after the CDN's first refusal.
 
 **Tests.** "works on a device whose clock is 2 hours fast" in `web/test/entitlement.test.js`, with peers, without them and with the cookie.
+
+"expected failure, K44" in `web/test/clock.test.js` shows what remains.

@@ -17,3 +17,5 @@ reports `wallet_unavailable`, and the next title opens a new connection.
 once.
 
 **Tests.** Two tests in `web/test/wallet.test.js`: tokens under the name of another account, and a renewed login of another account.
+
+"expected failure, K46" in the same file shows what remains.

@@ -2,6 +2,7 @@
 // more only while it plays several titles at once (journal/app-connection.md).
 import { type Core, type CoreConnection, type CoreSwarm, loadCore } from "./core.js";
 import { WalletDrainer } from "./drainer.js";
+import { watchClockStep } from "./entitlement.js";
 import { convertError } from "./errors.js";
 import { followPageLifecycle } from "./lifecycle.js";
 import { convertSwarmOptions, resolveGatewayUrls } from "./settings.js";
@@ -52,7 +53,7 @@ export class Connection {
   #idleTimer: number | undefined;
   #hasLoginToken = false;
   #isWalletStored = true;
-  #clockOffsetMs: number | undefined;
+  #clock: { offsetMs: number; hasStepped: () => boolean } | undefined;
   #closing: Promise<void> | undefined;
 
   /** Returns a connection that no title uses, and gives it to `user`. Without a user, it is kept for the next one. */
@@ -115,8 +116,9 @@ export class Connection {
     if (user) {
       this.#unreportedErrors.forEach((error) => user.reportError(error));
       this.#unreportedErrors.clear();
-      if (this.#clockOffsetMs !== undefined) user.handleClockOffset(this.#clockOffsetMs);
+      if (this.#clock && !this.#clock.hasStepped()) user.handleClockOffset(this.#clock.offsetMs);
     } else {
+      this.#drainer?.suspend();
       this.#idleTimer = setTimeout(() => void this.#close(), IDLE_TIMEOUT_MS);
     }
   }
@@ -129,9 +131,9 @@ export class Connection {
       formatSocketUrl: (address) => this.#swarm.formatSocketUrl(address),
     };
     const core = await this.module.connect(swarm, this.#wallet, {
-      handleLogin: () => this.#drainer?.start(),
+      handleLogin: () => this.#drainer?.handleLogin(),
       handleClockOffset: (offsetMs) => {
-        this.#clockOffsetMs = offsetMs;
+        this.#clock = { offsetMs, hasStepped: watchClockStep() };
         void Promise.resolve().then(() => this.#user?.handleClockOffset(offsetMs));
       },
       handleAccountChange: () => this.#handleAccountChange(),

@@ -11,7 +11,7 @@ const PASS_INTERVAL_MS = 60_000;
 
 export interface DrainerHost {
   getSwarm(): CoreSwarm;
-  /** While it is false, no spend is resumed, and no pass starts after the first. */
+  /** While it is false, only a login starts a pass, and no wallet with a spend is taken. */
   isActive(): boolean;
   /** Without it, spends are left to a page that can report them. */
   spendObserver?: SpendObserver;
@@ -20,7 +20,7 @@ export interface DrainerHost {
   reportError(error: ChunkpayError): void;
 }
 
-/** A wallet with tokens or a spend, which stays locked until it is settled. */
+/** A wallet with tokens or a spend, which stays locked until it is settled or the host is inactive. */
 interface Entry {
   wallet: StoredWallet;
   state: WalletState;
@@ -34,11 +34,13 @@ export class WalletDrainer {
   /** The names of the wallets with a spend that the previous pass has left free. */
   readonly #deferredNames = new Set<string>();
   readonly #lifetime = new AbortController();
+  /** Aborts the attempts on wallets with a spend, when the host becomes inactive. */
+  #activity = new AbortController();
   /** The latest search for free wallets. It never rejects. */
   #scanning: Promise<void> = Promise.resolve();
   /** The latest attempt on a wallet. They run in turn, so that a page has one further connection at most. */
   #attempting: Promise<unknown> = Promise.resolve();
-  #passing: Promise<void> | undefined;
+  #isPassing = false;
   #isPassDue = false;
   #timer: number | undefined;
 
@@ -50,10 +52,23 @@ export class WalletDrainer {
 
   /** Starts a pass over the free wallets, after the current one. */
   start(): void {
-    const isFirst = this.#timer === undefined && !this.#passing;
-    if (this.#lifetime.signal.aborted || !(isFirst || this.host.isActive())) return;
+    if (this.host.isActive()) this.handleLogin();
+  }
+
+  /** Starts a pass even if the host is inactive. The gateway is reachable, so that pass locks each wallet only briefly. */
+  handleLogin(): void {
+    if (this.#lifetime.signal.aborted) return;
     this.#isPassDue = true;
-    this.#passing ??= this.#runPasses();
+    if (!this.#isPassing) void this.#runPasses();
+  }
+
+  /** Leaves the wallets to other tabs, unless the host is active again by the end of the current attempt. */
+  suspend(): void {
+    this.#activity.abort();
+    this.#activity = new AbortController();
+    this.#attempting = Promise.all([this.#scanning, this.#attempting]).then(() => {
+      if (!this.host.isActive()) this.#unlockEntries();
+    });
   }
 
   /** Resolves once the tokens of every wallet that this page can settle are adopted or redeemed. */
@@ -79,13 +94,19 @@ export class WalletDrainer {
   /** Ends the current attempt, and unlocks the wallets. It never rejects. */
   async close(): Promise<void> {
     this.#lifetime.abort();
+    this.#activity.abort();
     clearTimeout(this.#timer);
     await Promise.all([this.#scanning, this.#attempting]);
+    this.#unlockEntries();
+  }
+
+  #unlockEntries(): void {
     this.#entries.forEach(({ wallet }) => wallet.unlock());
     this.#entries.clear();
   }
 
   async #runPasses(): Promise<void> {
+    this.#isPassing = true;
     clearTimeout(this.#timer);
     while (this.#isPassDue && !this.#lifetime.signal.aborted) {
       this.#isPassDue = false;
@@ -99,7 +120,8 @@ export class WalletDrainer {
         }
       }
     }
-    this.#passing = undefined;
+    this.#isPassing = false;
+    if (!this.host.isActive()) this.suspend();
     if (!this.#lifetime.signal.aborted)
       this.#timer = setTimeout(() => this.start(), PASS_INTERVAL_MS * (0.5 + Math.random()));
   }
@@ -122,7 +144,7 @@ export class WalletDrainer {
   async #addWallet(wallet: StoredWallet): Promise<boolean> {
     if (this.#skippedNames.has(wallet.name)) return false;
     const entry: Entry = { wallet, state: await this.module.inspectWallet(this.host.getSwarm(), wallet) };
-    if (this.#lifetime.signal.aborted) return false;
+    if (this.#lifetime.signal.aborted || (entry.state.order && !this.host.isActive())) return false;
     const { spendObserver } = this.host;
     // While this holds a wallet, no title can report its spend. So a title gets one pass to take it first.
     if (entry.state.order && !spendObserver && !this.#deferredNames.delete(wallet.name)) {
@@ -154,7 +176,7 @@ export class WalletDrainer {
 
   /** Returns undefined if the attempt was no longer necessary at its turn. */
   #runAttempt(entry: Entry, resumesSpend: boolean): Promise<DrainResult | undefined> {
-    const { signal } = this.#lifetime;
+    const { signal } = entry.state.order && !this.#lifetime.signal.aborted ? this.#activity : this.#lifetime;
     const attempt = this.#attempting.then(async () => {
       const { wallet, state } = entry;
       if (signal.aborted || !this.#entries.has(entry) || !(resumesSpend || state.hasTokens)) return undefined;

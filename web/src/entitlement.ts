@@ -9,6 +9,16 @@ const LEASE_MS = 90_000;
 /** The time by which a reply may be older than its arrival. */
 const REPLY_AGE_MS = 2000;
 
+/** The least change of the device's clock that invalidates an offset to it. */
+const CLOCK_STEP_MS = 5000;
+
+/** Returns a function that tells whether the device's clock has been set since this call. A suspension may also count. */
+export function watchClockStep(): () => boolean {
+  const readOriginMs = () => Date.now() - performance.now();
+  const originMs = readOriginMs();
+  return () => Math.abs(readOriginMs() - originMs) > CLOCK_STEP_MS;
+}
+
 export class EntitlementHolder {
   readonly #options: Options;
   #entitlement: Entitlement | undefined;
@@ -17,6 +27,7 @@ export class EntitlementHolder {
   #clockSource: "device" | "lease" | "gateway" = "device";
   /** When the ledger was last asked whether the entitlement has ended, by the device's clock. */
   #checkedAtMs = 0;
+  #hasClockStepped = watchClockStep();
 
   constructor(options: Options) {
     this.#options = options;
@@ -39,12 +50,15 @@ export class EntitlementHolder {
   /** Sets the clock from the gateways' time, which a viewer learns only while it uses peers. */
   setClockOffset(offsetMs: number): void {
     [this.#clockOffsetMs, this.#clockSource] = [offsetMs, "gateway"];
+    this.#hasClockStepped = watchClockStep();
     if (this.#entitlement) this.writeCookie();
   }
 
   /** Corrects the clock by a reply of the ledger, which has an entitlement only if `expiresAtMs` is in the future. */
   recordReply(expiresAtMs: number, isEntitled: boolean): void {
-    if (this.#clockSource === "gateway" || expiresAtMs === 0) return;
+    if (expiresAtMs === 0) return;
+    this.#takeClockStep();
+    if (this.#clockSource === "gateway") return;
     const remainingMs = expiresAtMs - (Date.now() + this.#clockOffsetMs);
     if (isEntitled && remainingMs < (this.#clockSource === "lease" ? LEASE_MS : -REPLY_AGE_MS))
       [this.#clockOffsetMs, this.#clockSource] = [expiresAtMs - LEASE_MS - Date.now(), "lease"];
@@ -55,11 +69,20 @@ export class EntitlementHolder {
 
   /** Returns whether to ask the ledger now, because the entitlement ends by a clock that may be fast. */
   takeDueCheck(): boolean {
+    if (this.#takeClockStep() && this.#entitlement) return true;
     const { remainingMs } = this;
     const latestMs = this.#clockSource === "lease" ? LEASE_MS / 2 : -2 * REPLY_AGE_MS;
     const isDue = this.#clockSource !== "gateway" && remainingMs < latestMs && remainingMs > -LEASE_MS;
     if (!isDue || Math.abs(Date.now() - this.#checkedAtMs) < LEASE_MS / 3) return false;
     this.#checkedAtMs = Date.now();
+    return true;
+  }
+
+  /** Returns whether the device's clock has been set. The offset is then a guess, which the ledger's replies correct. */
+  #takeClockStep(): boolean {
+    if (!this.#hasClockStepped()) return false;
+    this.#hasClockStepped = watchClockStep();
+    if (this.#clockSource === "gateway") this.#clockSource = "device";
     return true;
   }
 

@@ -215,10 +215,9 @@ describe("the wallets of a browser", { skip: findSkipReason("chrome"), concurren
     assert.deepEqual([code, balance.promo], ["wallet_unavailable", 1]);
   });
 
-  test("a payment that a closed tab left is reported during an outage, blocks others, and ends after it", async (t) => {
-    const device = await createDevice(t);
-    await site.cluster.run("deposit", device.account, CASH);
-    const tab = await device.openTab();
+  /** Returns a tab with a pending spend of 7 times the price, whose request never leaves it. */
+  async function interruptSpend(device, config) {
+    const tab = await device.openTab(config);
     await waitForConnection(tab);
     await tab.page.evaluate(
       (amount) =>
@@ -233,6 +232,64 @@ describe("the wallets of a browser", { skip: findSkipReason("chrome"), concurren
         }),
       7 * QUALITY_PRICE,
     );
+    return tab;
+  }
+
+  for (const [name, hasTitle] of [
+    ["has only connected", false],
+    ["has closed its title", true],
+  ]) {
+    test(`a tab that ${name} leaves the payment of a closed tab to the tab that plays`, async (t) => {
+      const device = await createDevice(t);
+      await site.cluster.run("deposit", device.account, CASH);
+      const tab = await interruptSpend(device);
+      device.proxy.setDown(true);
+      await tab.page.close();
+      const idleTab = await device.openTab({ connectsFirst: !hasTitle });
+      if (hasTitle) {
+        await idleTab.waitUntil("it reports the payment", ({ spendStates }) => spendStates?.length > 0);
+        idleTab.run("close");
+        await idleTab.waitUntil("it is closed", ({ isClosed }) => isClosed);
+      } else {
+        await idleTab.waitUntil("it has a connection", () => idleTab.page.evaluate(() => "startPlayback" in window));
+      }
+      const laterTab = await device.openTab();
+      await laterTab.waitUntil("its session has started", ({ statistics }) => statistics);
+      const spend = (amount) => window.chunkpay.spend("quality", amount).catch(({ code }) => code);
+      assert.equal(await laterTab.page.evaluate(spend, QUALITY_PRICE), "spend_pending");
+    });
+  }
+
+  test("a tab that connects in an outage and plays nothing redeems the wallet of a closed tab", async (t) => {
+    const device = await createDevice(t);
+    const tab = await openUploader(device);
+    const earned = await earnIntoOutage(device, tab);
+    await tab.page.close();
+    const idleTab = await device.openTab({ connectsFirst: true });
+    await idleTab.waitUntil("it has a connection", () => idleTab.page.evaluate(() => "startPlayback" in window));
+    await sleep(OUTAGE_MS);
+    device.proxy.setDown(false);
+    await waitForCash(device.account, earned);
+  });
+
+  test("expected failure, K46: a payment that was stored under the name of another account is not resumed", async (t) => {
+    const device = await createDevice(t);
+    const loginAccount = `${device.account}-other`;
+    await site.cluster.run("deposit", loginAccount, CASH);
+    await (await interruptSpend(device, { loginAccount })).page.close();
+    const resumeSpend = async (tab) => {
+      await waitForConnection(tab);
+      return tab.page.evaluate(() => window.chunkpay.resumeSpend().catch(({ code }) => code));
+    };
+    await resumeSpend(await device.openTab());
+    const payerTab = await device.openTab({ name: loginAccount });
+    assert.deepEqual([await resumeSpend(payerTab), payerTab.state.spendStates], [null, []]);
+  });
+
+  test("a payment that a closed tab left is reported during an outage, blocks others, and ends after it", async (t) => {
+    const device = await createDevice(t);
+    await site.cluster.run("deposit", device.account, CASH);
+    const tab = await interruptSpend(device);
     device.proxy.setDown(true);
     await tab.page.evaluate(addUnusableWallets, device.account);
     await tab.page.close();

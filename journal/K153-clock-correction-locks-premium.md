@@ -1,0 +1,17 @@
+# K153: a correction of the device's clock took premium away
+
+Found by a tester (a model), with Chromium against the unchanged package.
+
+**How it showed.** A page learned from a ticket that its clock was 2 hours slow, and the viewer switched peers off. After the clock was corrected, the page had no
+entitlement, with 59 minutes left, and a quote did not bring it back.
+
+**Cause.** The offset of [K44](K44-page-fast-clock.md) is relative to the device's clock, and an offset from a ticket overruled the ledger's replies.
+
+**Fix.** The page compares the device's clock with its monotonic one. After a step of more than 5 s, it reads a quote at once, and lets replies correct the offset
+until the next ticket. A connection passes no offset from before a step to a later title.
+
+**Rejected.** Keeping time by the monotonic clock alone fails where that stops during a suspension.
+
+**Cost.** A viewer with an entitlement reads one quote after each step.
+
+**Tests.** `web/test/clock.test.js`.

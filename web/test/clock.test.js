@@ -1,0 +1,36 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { importSource } from "./source.js";
+
+const { EntitlementHolder } = await importSource("entitlement.ts");
+
+const HOUR_MS = 3_600_000;
+
+/** Returns the holder of an entitlement that ends in `remainingMs`, on a device whose clock is 2 hours slow. */
+function createHolder(t, remainingMs) {
+  const { now } = Date;
+  const clock = { errorMs: -2 * HOUR_MS };
+  t.mock.method(Date, "now", () => now() + clock.errorMs);
+  const [holder, expiresAtMs] = [new EntitlementHolder({}), now() + remainingMs];
+  holder.setEntitlement({ token: "token", expiresAtMs });
+  return { holder, clock, expiresAtMs };
+}
+
+for (const hasTick of [true, false]) {
+  test(`a quote restores the entitlement after the device's clock is set, ${hasTick ? "after" : "before"} a tick`, (t) => {
+    const { holder, clock, expiresAtMs } = createHolder(t, HOUR_MS);
+    holder.setClockOffset(2 * HOUR_MS);
+    assert.equal(holder.takeDueCheck(), false);
+    clock.errorMs = 0;
+    if (hasTick) assert.equal(holder.takeDueCheck(), true);
+    holder.recordReply(expiresAtMs, true);
+    assert.ok(holder.remainingMs > 60_000);
+  });
+}
+
+test("expected failure, K44: without a ticket, a slow clock keeps an entitlement that has ended", (t) => {
+  const { holder, expiresAtMs } = createHolder(t, -60_000);
+  // The last quote came before the end.
+  holder.recordReply(expiresAtMs, true);
+  assert.deepEqual([holder.current !== undefined, holder.takeDueCheck()], [true, false]);
+});
