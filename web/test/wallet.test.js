@@ -180,6 +180,7 @@ describe("the wallets of a browser", { skip: findSkipReason("chrome"), concurren
   test("a renewed login of another account is reported, and the next title connects again", async (t) => {
     const device = await createDevice(t);
     const tab = await device.openTab({ isPlain: true });
+    await tab.waitUntil("it has a player", () => tab.page.evaluate(() => window.player !== undefined));
     const tokens = await Promise.all(
       [[device.account, "--titles", "none"], ["intruder"], [device.account]].map((flags) =>
         site.cluster.run("login-token", ...flags),
