@@ -14,3 +14,6 @@ Requiring the publisher's own segment boundaries would refuse I-frame playlists 
 **Cost.** A stitched subtitle playlist with a shorter range, or an MPD with an open `mediaRange`, is refused.
 
 **Test.** `TestStitcherCannotJoinSingleBytesOfVerifiedFiles`. The reproduction now decodes no foreign frame.
+
+**In a page.** The npm package still has the bug with `rewrittenPlaylists`: its loader answers a request for one byte of a verified segment, as "expected failure, K163" in
+`web/test/loading.test.js` shows. No player was tried with such a playlist, and no fix was attempted. The same minimum would have to exempt the players' short reads of an index.

@@ -214,6 +214,28 @@ describe("a page's loading", { skip: findSkipReason("chrome"), concurrency: 4 },
     });
   }
 
+  test("expected failure, K163: a stitched playlist can take single bytes of a verified segment", async (t) => {
+    const viewer = await createViewer(t, { options: { rewrittenPlaylists: { advertHosts: [] } } });
+    await (await viewer.open(browser)).waitForPosition(0.1);
+    const loadOneByte = async (url) => {
+      const send = async ({ url, headers }) => {
+        const response = await fetch(url, { headers });
+        return { status: response.status, url, data: await response.arrayBuffer() };
+      };
+      const { signal } = new AbortController();
+      const { data } = await window.chunkpay.load({
+        kind: "segment",
+        url,
+        headers: { Range: "bytes=100-100" },
+        signal,
+        send,
+      });
+      return data.byteLength;
+    };
+    const url = new URL("chunk-stream0-00001.m4s", viewer.config.url).href;
+    assert.equal(await viewer.page.evaluate(loadOneByte, url), 1);
+  });
+
   test("expected failure, K19: a page does not leave a hung address of its only gateway name", async (t) => {
     // Chromium resolves localhost to ::1 and 127.0.0.1, in this order.
     const proxy = await GatewayProxy.start(site.cluster);
