@@ -294,3 +294,26 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K144: A chargeback of cash in escrow took the allowance and left the cash](K144-chargeback-turns-allowance-into-cash.md)
 - [K145: After the upgrade, the chargeback of a spent deposit took nothing and reported nothing](K145-chargeback-of-an-earlier-deposit.md)
 - [K146: a `restore` that was killed at its end could not be repeated](K146-restore-killed-at-its-end.md)
+- [K147: a CDN's redirect added segments to a signed playlist](K147-redirect-added-lines-to-a-signed-playlist.md)
+- [K148: a playlist got status 404 after one failure of its host](K148-playlist-404-after-an-outage.md)
+- [K149: a root-relative advert under a base URL got status 404](K149-advert-under-a-base-url-got-404.md)
+- [K150: a CDN's media type made Shaka play a forged file](K150-shaka-source-probe.md)
+- [K151: titles failed in video.js 8.10 and dash.js 5.0](K151-earlier-player-versions.md)
+- [K152: a tab without a title hid a pending spend, and charged it later](K152-idle-tab-hides-pending-spend.md)
+- [K153: a correction of the device's clock took premium away](K153-clock-correction-locks-premium.md)
+- [K154: a tab without a title kept the tokens of closed tabs locked](K154-idle-tab-holds-tokens.md)
+- [K155: behind nginx, a rolling restart failed requests with status 502](K155-nginx-rolling-restart.md)
+- [K156: a gateway whose clock had stepped back ignored a freeze](K156-gateway-clock-step.md)
+- [K157: during an upgrade, an outage of the issuer closed hosts with current keys](K157-key-digest-in-an-upgrade.md)
+- [K158: an idle gateway took the round trip of distant joiners for a queue](K158-distant-joiners.md)
+- [K159: slow accounts that send often kept joiners out](K159-slow-minority.md)
+- [K160: a stitched title's key got status 404 after a restart of `watch`](K160-stitched-key-404-after-a-restart.md)
+- [K161: one run with the wrong login token disabled a title's peers](K161-empty-wallet-kept-the-wrong-account.md)
+- [K162: `premiere` accepted a clear byte range that only an MPD listed](K162-premiere-accepted-a-clear-byte-range.md)
+- [K163: a stitcher composed its own video from single bytes of a verified file](K163-stitcher-joined-single-bytes.md)
+- [K164: Brokers refused each other's certificates after their clocks were corrected](K164-corrected-clocks-refuse-certificates.md)
+- [K165: A leader with an unconfirmed clock took valid promo for expired](K165-unconfirmed-clock-expires-promo.md)
+- [K166: One entry with a wrong date made a correct broker refuse new admin tokens](K166-wrong-date-refuses-admin-tokens.md)
+- [K167: Each outage of one shard delayed every later retirement of a key](K167-outage-delays-key-retirement.md)
+- [K168: A change of the settings could answer `conflict` after its own effect](K168-settings-conflict-after-effect.md)
+- [K169: after an abandoned restore, running gateways ignored all settings](K169-abandoned-restore-froze-gateway-settings.md)
