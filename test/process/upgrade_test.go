@@ -77,7 +77,12 @@ func startReleasedCluster(t *testing.T, release string) *harness {
 	}})
 }
 
-const segmentCount = 24
+const (
+	segmentCount = 24
+	// announcementDelay covers the 2 s for which a peer defers a changed announcement. A downloader
+	// that searches before it finds no holder, and may search again only after its title has ended.
+	announcementDelay = 5 * time.Second
+)
 
 func generateSegment(index int) string {
 	return publishtest.GenerateBytes(byte(index), manifest.ChunkSize)
@@ -148,6 +153,7 @@ func (h *harness) startUploader(executable string) *watchProcess {
 	for index := range segmentCount {
 		uploader.playSegment(h.t, index)
 	}
+	time.Sleep(announcementDelay)
 	return uploader
 }
 
