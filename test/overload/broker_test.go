@@ -89,17 +89,16 @@ func (f *fixture) throttleCPU(cpu int, share float64) (removeLimit func()) {
 
 func TestFirstCommitmentsPassABurstOfRedemptions(t *testing.T) {
 	t.Parallel()
-	expectedMissCauses := map[string]string{"cpu": "first commitments share the brokers' CPU with the admitted redemptions"}
 	for name, prepareResource := range map[string]func(*fixture) brokerResource{"cpu": (*fixture).prepareBrokerCPU, "bandwidth": (*fixture).prepareBrokerBandwidth} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			runVariants(t, func(_ *testing.T, f *fixture) { f.runRedemptionBurst(prepareResource(f), expectedMissCauses[name]) })
+			runVariants(t, func(_ *testing.T, f *fixture) { f.runRedemptionBurst(prepareResource(f)) })
 		})
 	}
 }
 
 // runRedemptionBurst gives the brokers twice their steady use of resource, and then lets most viewers leave.
-func (f *fixture) runRedemptionBurst(resource brokerResource, expectedMissCause string) {
+func (f *fixture) runRedemptionBurst(resource brokerResource) {
 	const steadyStart, limitStart, burstStart, burstEnd, secondCount = 4, 12, 15, 23, 60
 	audience := buildWorkload(secondCount,
 		workload.Event{Type: workload.Join, Count: 20 * secondCount, Over: secondCount, Title: new(0)},
@@ -120,7 +119,6 @@ func (f *fixture) runRedemptionBurst(resource brokerResource, expectedMissCause 
 	f.waitForSecond(secondCount)
 	removeLimit()
 	line := f.finishBench()
-	line.expectedMissCause = expectedMissCause
 
 	counters := line.sumSeconds(burstStart+1, burstEnd).Counters
 	f.t.Logf("the brokers use %.0f%% of %.3g a second, for %d redemptions and %d opens a second", 100*utilization, capacity,

@@ -86,9 +86,6 @@ func TestJoinsBeyondTheGatewaysCPU(t *testing.T) {
 		admittedRate := (line.countConnected(joinEnd) - line.countConnected(joinStart)) / (joinEnd - joinStart)
 		f.t.Logf("%d of %d joins a second are admitted", admittedRate, offeredRate)
 		// The opens of a joiner include its wait for admission, so only redemptions are checked.
-		if f.proxy == nginx {
-			line.expectedMissCause = "nginx has no backlog check"
-		}
 		line.checkP99(measure.RedeemLatency, joinStart, joinEnd)
 		mutex.Lock()
 		defer mutex.Unlock()
