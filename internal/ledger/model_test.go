@@ -206,6 +206,14 @@ func TestShardsMatchTheModel(t *testing.T) {
 	}
 }
 
+// Both seeds have a chargeback of a deposit from before version 4 that follows another chargeback.
+func TestShardsMatchTheModelWithRegressionSeeds(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{878, 894} {
+		runModel(t, seed)
+	}
+}
+
 func runModel(t *testing.T, seed uint64) {
 	s := newSimulation(t, seed)
 	s.runSteps(s.random.IntN(2000))
