@@ -146,15 +146,11 @@ describe("the player page's status", { skip: findSkipReason("chrome") }, () => {
 
   test("says that premium has ended, and continues in standard quality", async () => {
     await cluster.run("deposit", "expiring", 1_000_000);
-    await cluster.run("spend", "expiring", 500_000, "--on", "quality");
+    // The amount buys 36 s. A step of the page's clock would not end the entitlement, since the ledger confirms it.
+    await cluster.run("spend", "expiring", 5_000, "--on", "quality");
     const viewer = await Player.open(browser, cluster, "expiring");
     await viewer.playFrom(0, "720p");
     await viewer.waitUntil("it plays premium", () => window.video.videoHeight === 720);
-    await viewer.page.evaluate(() => {
-      const now = Date.now;
-      // Go's runtime reads the clock from `new Date`, so only the page sees the expiry.
-      Date.now = () => now() + 3_600_000;
-    });
     await waitForText(viewer.page, /premium time has ended/);
     await viewer.waitUntil("it plays standard quality", () => window.video.videoHeight < 720);
     assert.ok(await viewer.page.evaluate(() => window.quality.querySelector("[value='2']").disabled));
