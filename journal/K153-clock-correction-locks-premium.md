@@ -15,3 +15,6 @@ until the next ticket. A connection passes no offset from before a step to a lat
 **Cost.** A viewer with an entitlement reads one quote after each step.
 
 **Tests.** `web/test/clock.test.js`.
+
+**A test that the fix outdated.** The player page's test of the end of premium moved `Date.now` by an hour. The page now takes that for a step of the clock and asks the ledger, which confirms the entitlement,
+so the test failed in 6 of 6 runs. It now buys 36 s and waits for the real expiry, with the same assertions, and passed 6 of 6.
