@@ -317,3 +317,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K167: Each outage of one shard delayed every later retirement of a key](K167-outage-delays-key-retirement.md)
 - [K168: A change of the settings could answer `conflict` after its own effect](K168-settings-conflict-after-effect.md)
 - [K169: after an abandoned restore, running gateways ignored all settings](K169-abandoned-restore-froze-gateway-settings.md)
+- [K170: a viewer did not find an uploader that had started just before it](K170-stale-first-announcement.md)

@@ -29,6 +29,7 @@ type announcer struct {
 	cache                 *chunkCache
 	origin                *originFetcher
 	uploader              *uploader
+	downloader            *downloader
 	broadcastStatusLocked func(now time.Time)
 	swarm                 string
 	network               uint32
@@ -37,6 +38,10 @@ type announcer struct {
 	// A zero announcedAt makes the next announcement immediate.
 	announcedAt                        time.Time
 	reportedPeerKiB, reportedOriginKiB uint32
+	// playbackStart is when chunk 0 was due, by the first announcement after a join or a seek.
+	// A lead over that schedule of more than leadLimit is worth a frame.
+	playbackStart time.Time
+	leadLimit     time.Duration
 }
 
 // announceLocked tells the tracker of a change that affects its matching.
@@ -52,7 +57,8 @@ func (a *announcer) announceLocked(now time.Time) {
 	previous := a.announced.SpareKbps
 	changed := max(spareKbps, previous) > 2*min(spareKbps, previous)
 	drifted := spareKbps >= usefulSpareKbps && a.hasPositionDriftedLocked(now)
-	if elapsed < maxAnnounceInterval && (!changed && !drifted || elapsed < minAnnounceInterval && spareKbps > 0) {
+	hasUnknownLead := a.recordLeadLocked(spareKbps, now)
+	if !hasUnknownLead && elapsed < maxAnnounceInterval && (!changed && !drifted || elapsed < minAnnounceInterval && spareKbps > 0) {
 		return
 	}
 	cursor := a.env.window.cursor
@@ -79,9 +85,25 @@ func (a *announcer) announceLocked(now time.Time) {
 	// Capacity that has become free is worth a frame if upload may be scarce, which a Peer rules
 	// out while other viewers keep its own buffer filled. Other changes wait for the periodic frame.
 	isSupplied := a.env.window.isPlaying(now) && now.Sub(a.origin.fetchedAt) > maxAnnounceInterval
-	if changed && spareKbps > previous && spareKbps >= urgentSpareKbps && !isSupplied {
+	if hasUnknownLead || changed && spareKbps > previous && spareKbps >= urgentSpareKbps && !isSupplied {
 		a.env.client.FlushAnnounce()
 	}
+}
+
+// recordLeadLocked reports whether a Peer without sources has read far ahead of what the tracker
+// extrapolates. It may be the only holder of those chunks, and its next frame a minute away.
+// Each report doubles leadLimit, so a lead of any length costs few frames.
+func (a *announcer) recordLeadLocked(spareKbps uint32, now time.Time) bool {
+	playbackStart := now.Add(-time.Duration(a.env.window.cursor.Index) * a.env.window.chunkDuration)
+	if a.announcedAt.IsZero() {
+		a.playbackStart, a.leadLimit = playbackStart, maxPositionLead
+	}
+	lead := a.playbackStart.Sub(playbackStart)
+	if lead <= a.leadLimit || spareKbps < usefulSpareKbps || len(a.downloader.sources) > 0 || a.downloader.isSearchingLocked(now) {
+		return false
+	}
+	a.leadLimit = 2 * lead
+	return true
 }
 
 // hasPositionDriftedLocked reports whether the tracker's extrapolation of the last

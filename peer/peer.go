@@ -80,7 +80,7 @@ func (p *Peer) createParts(config *Config) {
 	p.uploader = &uploader{env: env, cache: p.cache, uploadQueue: uploadQueue{link: cmp.Or(config.Uplink, new(Uplink))}}
 	p.downloader = &downloader{env: env, cache: p.cache, origin: p.origin}
 	p.announcer = &announcer{
-		env: env, cache: p.cache, origin: p.origin, uploader: p.uploader, broadcastStatusLocked: p.broadcastStatusLocked,
+		env: env, cache: p.cache, origin: p.origin, uploader: p.uploader, downloader: p.downloader, broadcastStatusLocked: p.broadcastStatusLocked,
 		swarm: cmp.Or(config.Swarm, config.Title.Name()), network: config.Network,
 	}
 	p.election = &seederElection{env: env, cache: p.cache, uploader: p.uploader, downloader: p.downloader}

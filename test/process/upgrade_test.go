@@ -79,9 +79,9 @@ func startReleasedCluster(t *testing.T, release string) *harness {
 
 const (
 	segmentCount = 24
-	// announcementDelay covers the 2 s for which a peer defers a changed announcement. A downloader
-	// that searches before it finds no holder, and may search again only after its title has ended.
-	announcementDelay = 5 * time.Second
+	// A viewer of 0.4.0 announces that it holds nothing, and sends no correction for a minute. The tracker
+	// extrapolates its position, and lists it as a holder only for a viewer that is 2 segments behind.
+	releasedUploaderLead = 5 * time.Second
 )
 
 func generateSegment(index int) string {
@@ -153,7 +153,12 @@ func (h *harness) startUploader(executable string) *watchProcess {
 	for index := range segmentCount {
 		uploader.playSegment(h.t, index)
 	}
-	time.Sleep(announcementDelay)
+	return uploader
+}
+
+func (h *harness) startReleasedUploader(release string) *watchProcess {
+	uploader := h.startUploader(release)
+	time.Sleep(releasedUploaderLead)
 	return uploader
 }
 
@@ -210,13 +215,13 @@ func TestRollingUpgradeFromTheReleaseFailsNoRequest(t *testing.T) {
 	release, current := clustertest.BuildRelease(t), clustertest.BuildExecutable(t)
 	h := startPopulatedCluster(t, release)
 	h.requireOutput("backup", true, "Archived")
-	connectedUploader := h.startUploader(release)
+	connectedUploader := h.startReleasedUploader(release)
 	h.runUnderTraffic(func() {
 		h.restartInTurn(current, h.ListRole(config.RoleBroker))
 		h.runSubtest("released gateways pair viewers through current brokers", func(_ *testing.T, h *harness) {
 			h.requirePaidUpload(connectedUploader, release)
 		})
-		connectedUploader = h.startUploader(release)
+		connectedUploader = h.startReleasedUploader(release)
 		h.restartInTurn(current, append(h.ListRole(config.RoleGateway), cluster.Origin))
 	})
 	h.requireReleasedData()
@@ -226,7 +231,7 @@ func TestRollingUpgradeFromTheReleaseFailsNoRequest(t *testing.T) {
 	h.runSubtest("released viewers play and redeem", func(_ *testing.T, h *harness) { h.requirePaidUpload(connectedUploader, release) })
 	h.runSubtest("viewers of both releases share a swarm", func(_ *testing.T, h *harness) {
 		h.requirePaidUpload(h.startUploader(current), release)
-		h.requirePaidUpload(h.startUploader(release), current)
+		h.requirePaidUpload(h.startReleasedUploader(release), current)
 	})
 }
 
