@@ -8,7 +8,7 @@
 
 **Fix.** The record of the settings holds a digest of the last 64 calls that changed it, which is stored atomically with each change. A repeat finds its digest, and returns the current settings.
 
-**What remains.** A caller without `Chunkpay-Call-Id` is covered only for the broker's own retries, because its repeat cannot be told from a new call with an old revision.
+A repeat without `Chunkpay-Call-Id` could not be told from a new call with an old revision. Since [K140](K140-late-write-without-a-call-id.md), the header is required.
 
 **Cost.** At most 1.2 KB in the record.
 

@@ -18,7 +18,7 @@ were deduplicated. Repeating the others is harmless only if no write came betwee
 | **The content, and the shard's entry count at the start of the attempt** | An equal write that was applied after that count is a repeat, or may be ordered as one |
 
 The broker reads the count, and then checks that the caller is still connected. A caller that has closed the connection before its repeat is thus covered,
-unless the network delivers the request but delays the close for longer than that read. Only the header excludes that case. [K140](K140-late-write-without-a-call-id.md) covers a slow read.
+unless the network delivers the request but delays the close for longer than that read. Only the header excludes that case, so [K140](K140-late-write-without-a-call-id.md) replaced this design by requiring it.
 
 The first design kept the count of a group's latest item. A late item of an old call could then make a new call look like a repeat, so it keeps that of the first.
 
@@ -28,5 +28,5 @@ An override and the removal of a gateway host store no outcome, because they mus
 
 **Cost.** A write without the header takes one more round of the ledger, and a change of the cluster up to two. A group of up to 256 such writes takes 56 bytes in each shard that it concerns, for at least a day.
 
-**Tests.** `TestLateCopyOfAWriteChangesNothing`, `TestLateItemOfAnEarlierCallDoesNotSuppressANewCall`, `TestRequestThatWaitedInAPausedBrokerUndoesNoLaterWrite` and
+**Tests.** `TestLateCopyOfAWriteChangesNothing`, `TestRequestThatWaitedInAPausedBrokerUndoesNoLaterWrite` and
 `TestLateCopyOfAChangeOfTheClusterChangesNothing`. The history checker now sends a late copy of each kind of billing's writes, and has two planted bugs for it.

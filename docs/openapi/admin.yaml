@@ -3,7 +3,7 @@ info:
   title: chunkpay admin API
   version: '1'
   description: Every broker serves it for all shards. Amounts are in micro-credits, and an account is a login subject. A token needs one of the roles in
-    x-roles. Every write is idempotent. The attempts of one call should carry the same random Chunkpay-Call-Id header, which gives them one outcome.
+    x-roles. Every write is idempotent. The attempts of one call carry the same random Chunkpay-Call-Id header, which gives them one outcome.
 servers:
 - {url: 'https://{address}', variables: {address: {default: '127.0.0.1:7101'}}}
 security:
@@ -43,6 +43,7 @@ paths:
       operationId: replaceSettings
       summary: Replace the settings, if revision is the current one
       x-roles: [operator]
+      parameters: [{$ref: '#/components/parameters/CallID'}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Settings'}}}
@@ -58,6 +59,7 @@ paths:
       operationId: setBroker
       summary: Add a broker, or change or drain one
       x-roles: [operator]
+      parameters: [{$ref: '#/components/parameters/CallID'}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/BrokerChange'}}}
@@ -70,6 +72,7 @@ paths:
       operationId: removeBroker
       summary: Remove a drained broker
       x-roles: [operator]
+      parameters: [{$ref: '#/components/parameters/CallID'}]
       responses:
         '200':
           description: Success.
@@ -82,6 +85,7 @@ paths:
       operationId: removeGatewayHost
       summary: List a dead host of the gateway pool as stopped
       x-roles: [operator]
+      parameters: [{$ref: '#/components/parameters/CallID'}]
       responses:
         '200':
           description: Success.
@@ -92,6 +96,7 @@ paths:
       operationId: overrideShard
       summary: Force a waiting shard to serve from one replica, at the risk of data loss
       x-roles: [operator]
+      parameters: [{$ref: '#/components/parameters/CallID'}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Override'}}}
@@ -142,6 +147,7 @@ paths:
       operationId: deposit
       summary: Add cash or promo, or top up allowances
       x-roles: [billing]
+      parameters: [{$ref: '#/components/parameters/OptionalCallID'}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Deposits'}}}
@@ -155,6 +161,7 @@ paths:
       operationId: setBillAmounts
       summary: Set what accounts may spend on their bills
       x-roles: [billing]
+      parameters: [{$ref: '#/components/parameters/CallID'}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/BillAmounts'}}}
@@ -168,6 +175,7 @@ paths:
       operationId: chargeBack
       summary: Reverse disputable deposits
       x-roles: [billing]
+      parameters: [{$ref: '#/components/parameters/CallID'}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Chargebacks'}}}
@@ -181,6 +189,7 @@ paths:
       operationId: setFrozen
       summary: Freeze or unfreeze accounts
       x-roles: [billing]
+      parameters: [{$ref: '#/components/parameters/CallID'}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Freezes'}}}
@@ -194,6 +203,7 @@ paths:
       operationId: adjust
       summary: Correct deposits, without taking earnings
       x-roles: [billing]
+      parameters: [{$ref: '#/components/parameters/CallID'}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Adjustments'}}}
@@ -207,6 +217,7 @@ paths:
       operationId: lowerAllowances
       summary: Lower allowances to a level
       x-roles: [billing]
+      parameters: [{$ref: '#/components/parameters/CallID'}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/AllowanceLowerings'}}}
@@ -220,6 +231,7 @@ paths:
       operationId: payInvoices
       summary: Apply earned cash to invoices
       x-roles: [billing]
+      parameters: [{$ref: '#/components/parameters/CallID'}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/InvoicePayments'}}}
@@ -233,6 +245,7 @@ paths:
       operationId: grantQuality
       summary: Extend entitlements at no cost
       x-roles: [billing]
+      parameters: [{$ref: '#/components/parameters/OptionalCallID'}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/QualityGrants'}}}
@@ -246,6 +259,7 @@ paths:
       operationId: erase
       summary: Remove accounts' names, references and reasons
       x-roles: [billing]
+      parameters: [{$ref: '#/components/parameters/CallID'}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Erasures'}}}
@@ -261,6 +275,7 @@ paths:
       operationId: closePeriod
       summary: Close a billing period
       x-roles: [billing]
+      parameters: [{$ref: '#/components/parameters/CallID'}]
       responses:
         '200':
           description: Success.
@@ -400,6 +415,13 @@ paths:
           content: {application/octet-stream: {schema: {type: string, format: binary}}}
         default: {$ref: '#/components/responses/Failure'}
 components:
+  parameters:
+    CallID:
+      {name: Chunkpay-Call-Id, in: header, required: true, schema: {type: string, minLength: 1},
+        description: 'A new random value, such as a UUID, for each call, and the same for each attempt of that call.'}
+    OptionalCallID:
+      {name: Chunkpay-Call-Id, in: header, schema: {type: string},
+        description: 'As for other writes. Without it, equal requests share a refusal for at least a day.'}
   securitySchemes:
     bearer: {type: http, scheme: bearer, bearerFormat: JWT}
   responses:

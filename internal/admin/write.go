@@ -14,7 +14,7 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// HeaderCallID names the optional request header whose random value is the same in all attempts of one
+// HeaderCallID names the request header whose random value is the same in all attempts of one
 // call. They then have one outcome, and Result.Duplicate is false if an earlier one had the effect.
 const HeaderCallID = "Chunkpay-Call-Id"
 
@@ -35,6 +35,9 @@ type Write interface {
 type WriteRoute struct {
 	Path string
 	Role auth.Role
+	// IsCallIDOptional is for an operation that takes effect once for each reference, and that only a limit can
+	// refuse for a time. Equal requests without HeaderCallID share such a refusal.
+	IsCallIDOptional bool
 	// DecodeItems passes the address of an ItemList to decode, and returns the items.
 	DecodeItems func(decode func(list any) *protocol.Error) ([]Write, *protocol.Error)
 	// refusalMessages has the codes whose cause on this route differs from defaultRefusalMessages.
@@ -43,6 +46,11 @@ type WriteRoute struct {
 
 func (r *WriteRoute) withRefusalMessages(messages map[protocol.Code]string) *WriteRoute {
 	r.refusalMessages = messages
+	return r
+}
+
+func (r *WriteRoute) withOptionalCallID() *WriteRoute {
+	r.IsCallIDOptional = true
 	return r
 }
 

@@ -26,7 +26,7 @@ type Deposit struct {
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
 }
 
-var depositRoute = defineWriteRoute[Deposit]("/v1/deposits", auth.RoleBilling)
+var depositRoute = defineWriteRoute[Deposit]("/v1/deposits", auth.RoleBilling).withOptionalCallID()
 
 // Route implements Write.
 func (Deposit) Route() *WriteRoute { return depositRoute }

@@ -20,7 +20,7 @@ type QualityGrant struct {
 	Reason string `json:"reason,omitempty"`
 }
 
-var qualityGrantRoute = defineWriteRoute[QualityGrant]("/v1/quality-grants", auth.RoleBilling)
+var qualityGrantRoute = defineWriteRoute[QualityGrant]("/v1/quality-grants", auth.RoleBilling).withOptionalCallID()
 
 // Route implements Write.
 func (QualityGrant) Route() *WriteRoute { return qualityGrantRoute }

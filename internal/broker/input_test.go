@@ -39,6 +39,7 @@ func TestAdminRequestsWithMissingOrDamagedFieldsAreRefused(t *testing.T) {
 		method, path, _ := strings.Cut(testCase[0], " ")
 		request := require(http.NewRequestWithContext(t.Context(), method, "https://"+f.cluster.Config.Brokers[0].AdminAddress+path, strings.NewReader(testCase[1])))(f)
 		request.Header.Set("Authorization", "Bearer "+token)
+		request.Header.Set(admin.HeaderCallID, "call")
 		response, err := client.Do(request)
 		if err != nil {
 			t.Fatal(err)

@@ -67,19 +67,3 @@ func TestEscrowForACrashedPayeeReturnsWithinAnHour(t *testing.T) {
 	}
 	testutil.ExpectBug(t, "K12", violation)
 }
-
-func TestRequestWithoutACallIDThatArrivesAfterItsRepeatChangesNothing(t *testing.T) {
-	f := newOracleFixture(t)
-	sendUnfreeze := func() {
-		request := callForms["no call ID"](f, Reference{}, &op.SetFrozen{Account: payer})
-		f.applyBatch(0, func(b *Batch) { b.AppendRequest(request) })
-	}
-	sendUnfreeze() // The repeat.
-	f.applyOperation(&op.SetFrozen{Account: payer, Frozen: true})
-	sendUnfreeze() // The first attempt.
-	var violation error
-	if !f.shards[0].Account(payer).Frozen {
-		violation = errors.New("the late unfreeze reversed the freeze")
-	}
-	testutil.ExpectBug(t, "K140", violation)
-}

@@ -142,6 +142,14 @@ func (s *Shard) executeWriteOnce(operation op.Operation, result *Result) protoco
 		return protocol.CodeOK
 	}
 	if code := s.readRefusal(scope, index); code != protocol.CodeOK {
+		if referenced, isReferenced := operation.(op.Referenced); isReferenced && scope.Group != s.writeID.Group {
+			// Without a call ID, this may be a new call, which must learn that another has used the reference since.
+			if _, found, lookupCode := s.deposits.findRow(s, op.ReferenceKey{Table: op.TableDeposits, Reference: referenced.GetReference()}); found {
+				return handlers[definition.Kind](s, operation, result)
+			} else if lookupCode != protocol.CodeOK {
+				return lookupCode
+			}
+		}
 		return code
 	}
 	if s.mayFollowOwnRepeat(scope, index) {

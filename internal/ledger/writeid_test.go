@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -62,16 +61,8 @@ func TestRecentWritesAreKeptForTheRetention(t *testing.T) {
 	expectEqual(t, "Frozen after a late copy", f.shards[0].Account(payer).Frozen, true)
 }
 
-// callForms build the attempts of one call, with and without a call ID. Each attempt begins when it is built.
-var callForms = map[string]func(f *fixture, group Reference, operation op.Operation) *op.Request{
-	"call ID": func(_ *fixture, group Reference, operation op.Operation) *op.Request {
-		return &op.Request{Operation: operation, WriteID: op.WriteID{Group: group, Index: 7}}
-	},
-	"no call ID": func(f *fixture, _ Reference, operation op.Operation) *op.Request {
-		scope := op.WriteScope{Group: op.HashReference(string(codec.Append(nil, operation))), EntryCount: f.shards[0].Read(&op.GetEntryCount{}).Number}
-		scope.EarlierEntryCount = scope.EntryCount
-		return &op.Request{Operation: operation, WriteID: op.WriteID{Group: f.makeReference(), Index: 7}, WriteScope: scope}
-	},
+func buildAttempt(callID Reference, operation op.Operation) *op.Request {
+	return &op.Request{Operation: operation, WriteID: op.WriteID{Group: callID, Index: 7}}
 }
 
 func TestLateCopyOfAWriteChangesNothing(t *testing.T) {
@@ -95,67 +86,49 @@ func TestLateCopyOfAWriteChangesNothing(t *testing.T) {
 		"refused adjustment":         {&op.Adjust{Account: payee, Reference: other, Amount: 5, Class: payword.Cash}, deposit, protocol.CodeNotFound},
 		"refused invoice":            {&op.PayInvoice{Account: payee, Reference: other, Amount: 5}, deposit, protocol.CodeNotFound},
 	} {
-		for form, buildAttempt := range callForms {
-			t.Run(name+"/"+form, func(t *testing.T) {
-				f := newFixture(t, 1)
-				f.upgradeShards()
-				f.fundAccount(payer, payword.Cash, 1000)
-				shard, callID := f.shards[0], f.makeReference()
-				send := func(request *op.Request) protocol.Code {
-					return f.applyBatch(0, func(b *Batch) { b.AppendRequest(request) }).Code
-				}
-				readState := func() string {
-					status := shard.Status()
-					return fmt.Sprint(shard.Account(payer), shard.Account(payee), status.NameRevision, status.ErasureCount, shard.deposits.current.rowCount)
-				}
-				late := buildAttempt(f, callID, testCase.write)
-				expectEqual(t, "code of the repeat", send(buildAttempt(f, callID, testCase.write)), testCase.code)
-				expectEqual(t, "code of the later operation", send(&op.Request{Operation: testCase.later}), protocol.CodeOK)
-				restoreShard(t, shard, encodeSnapshot(t, shard.Snapshot()))
-				expected := readState()
-				expectEqual(t, "code of the late copy", send(late), testCase.code)
-				expectEqual(t, "state after the late copy", readState(), expected)
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1)
+			f.upgradeShards()
+			f.fundAccount(payer, payword.Cash, 1000)
+			shard, callID := f.shards[0], f.makeReference()
+			send := func(request *op.Request) protocol.Code {
+				return f.applyBatch(0, func(b *Batch) { b.AppendRequest(request) }).Code
+			}
+			readState := func() string {
+				status := shard.Status()
+				return fmt.Sprint(shard.Account(payer), shard.Account(payee), status.NameRevision, status.ErasureCount, shard.deposits.current.rowCount)
+			}
+			late := buildAttempt(callID, testCase.write)
+			expectEqual(t, "code of the repeat", send(buildAttempt(callID, testCase.write)), testCase.code)
+			expectEqual(t, "code of the later operation", send(&op.Request{Operation: testCase.later}), protocol.CodeOK)
+			restoreShard(t, shard, encodeSnapshot(t, shard.Snapshot()))
+			expected := readState()
+			expectEqual(t, "code of the late copy", send(late), testCase.code)
+			expectEqual(t, "state after the late copy", readState(), expected)
 
-				expectEqual(t, "code of a new call", send(buildAttempt(f, f.makeReference(), testCase.write)), protocol.CodeOK)
-				expectEqual(t, "a new call has an effect", readState() != expected, true)
-			})
-		}
+			expectEqual(t, "code of a new call", send(buildAttempt(f.makeReference(), testCase.write)), protocol.CodeOK)
+			expectEqual(t, "a new call has an effect", readState() != expected, true)
+		})
 	}
 }
 
-func TestLateItemOfAnEarlierCallDoesNotSuppressANewCall(t *testing.T) {
+func TestEqualDepositsWithoutACallIDShareARefusalUntilTheReferenceIsUsed(t *testing.T) {
 	f := newFixture(t, 1)
 	f.upgradeShards()
-	beginCall := func() func(index uint8, account payword.AccountID) {
-		group, scope := f.makeReference(), op.WriteScope{Group: [16]byte{1}, EntryCount: f.shards[0].Read(&op.GetEntryCount{}).Number}
-		scope.EarlierEntryCount = scope.EntryCount
-		return func(index uint8, account payword.AccountID) {
-			request := op.Request{Operation: &op.SetFrozen{Account: account, Frozen: true}, WriteID: op.WriteID{Group: group, Index: index}, WriteScope: scope}
-			f.applyBatch(0, func(b *Batch) { b.AppendRequest(&request) })
-		}
+	policy := f.shards[0].policy
+	deposit := &op.Deposit{Account: payer, Reference: f.makeReference(), Amount: policy.DisputeLimit + 1, Class: payword.Cash, Disputable: true}
+	send := func(scope op.WriteScope) Result {
+		return f.applyBatch(0, func(b *Batch) {
+			b.AppendRequest(&op.Request{Operation: deposit, WriteID: op.WriteID{Group: f.makeReference()}, WriteScope: scope})
+		})
 	}
-	sendEarlier := beginCall()
-	sendEarlier(0, payer)
-	f.applyOperation(&op.SetFrozen{Account: payer})
-	sendLater := beginCall()
-	sendEarlier(1, payee)
-	sendLater(0, payer)
-	expectEqual(t, "Frozen", f.shards[0].Account(payer).Frozen, true)
-}
-
-func TestWriteWhoseEntryCountMayFollowItsRepeatIsNotExecuted(t *testing.T) {
-	for _, write := range []op.Operation{&op.SetFrozen{Account: payer}, &op.Erase{Account: payer}} {
-		f, buildAttempt := newOracleFixture(t), callForms["no call ID"]
-		send := func(request *op.Request) protocol.Code {
-			return f.applyBatch(0, func(b *Batch) { b.AppendRequest(request) }).Code
-		}
-		countAtArrival := f.shards[0].entryCount
-		send(buildAttempt(f, Reference{}, write))
-		f.applyOperation(&op.SetFrozen{Account: payer, Frozen: true})
-		late, other := buildAttempt(f, Reference{}, write), buildAttempt(f, Reference{}, &op.SetBillAmount{Account: payer})
-		late.WriteScope.EarlierEntryCount, other.WriteScope.EarlierEntryCount = countAtArrival, countAtArrival
-		expectEqual(t, "code after a slow read", send(late), protocol.CodeUnavailable)
-		expectEqual(t, "Frozen", f.shards[0].Account(payer).Frozen, true)
-		expectEqual(t, "code of another write after a slow read", send(other), protocol.CodeOK)
-	}
+	scope := op.WriteScope{Group: [16]byte{1}}
+	expectEqual(t, "code of the repeat", send(scope).Code, protocol.CodeDisputeLimit)
+	policy.DisputeLimit *= 2
+	f.applyBatch(0, func(b *Batch) { b.SetPolicy(policy) })
+	expectEqual(t, "code of the late copy", send(scope).Code, protocol.CodeDisputeLimit)
+	expectEqual(t, "cash after the late copy", f.getBalance(payer).Cash, 0)
+	expectEqual(t, "amount of a call with an ID", send(op.WriteScope{}).Amount, deposit.Amount)
+	expectEqual(t, "Duplicate afterwards", send(scope).Duplicate, true)
+	expectEqual(t, "cash", f.getBalance(payer).Cash, deposit.Amount)
 }

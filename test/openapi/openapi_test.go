@@ -3,6 +3,7 @@ package openapi
 
 import (
 	"bytes"
+	"crypto/rand"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -100,6 +101,7 @@ func (a *checkedAPI) call(method, path string, input any, expectedStatus int, ou
 	var header http.Header
 	for _, role := range roles {
 		request.Header.Set("Authorization", "Bearer "+a.issueToken(role))
+		request.Header.Set(admin.HeaderCallID, rand.Text())
 		if hasRoles && !slices.Contains(listedRoles, any(string(role))) {
 			a.exchange(validation, input, http.StatusForbidden, nil)
 		} else {

@@ -14,6 +14,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config/auth"
+	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/load/cluster"
 )
 
@@ -55,24 +56,46 @@ func (c adminConnection) callUntilFinal(method, path, callID, body string) int {
 func TestRequestThatWaitedInAPausedBrokerUndoesNoLaterWrite(t *testing.T) {
 	t.Parallel()
 	h := startCluster(t)
-	callIDs, paused, other := map[string]string{"with-id": "call-1", "without-id": ""}, cluster.Broker(1), h.connectAdmin(1)
-	connections := map[string]adminConnection{"with-id": h.connectAdmin(0), "without-id": h.connectAdmin(0)}
+	paused, delayed, other := cluster.Broker(1), h.connectAdmin(0), h.connectAdmin(1)
+	const body = `{"items": [{"account": "viewer", "frozen": %t}]}`
 	testutil.RequireNoError(t, h.Pause(paused))
-	for account, callID := range callIDs {
-		const body = `{"items": [{"account": %q, "frozen": %t}]}`
-		connections[account].sendRequest(http.MethodPost, "/v1/freezes", callID, fmt.Sprintf(body, account, false))
-		connections[account].Close()
-		testutil.RequireEqual(t, "status of the repeat", other.callUntilFinal(http.MethodPost, "/v1/freezes", callID, fmt.Sprintf(body, account, false)), http.StatusOK)
-		testutil.RequireEqual(t, "status of the freeze", other.callUntilFinal(http.MethodPost, "/v1/freezes", "", fmt.Sprintf(body, account, true)), http.StatusOK)
-	}
+	delayed.sendRequest(http.MethodPost, "/v1/freezes", "unfreeze", fmt.Sprintf(body, false))
+	testutil.RequireEqual(t, "status of the repeat", other.callUntilFinal(http.MethodPost, "/v1/freezes", "unfreeze", fmt.Sprintf(body, false)), http.StatusOK)
+	testutil.RequireEqual(t, "status of the freeze", other.callUntilFinal(http.MethodPost, "/v1/freezes", "freeze", fmt.Sprintf(body, true)), http.StatusOK)
 	testutil.RequireNoError(t, h.Resume(paused))
-	h.waitUntil("the resumed broker has ended both requests", func() bool {
+	h.waitUntil("the resumed broker has ended the request", func() bool {
 		log := string(testutil.Must(os.ReadFile(h.LogPath(paused))))
-		return strings.Count(log, "admin write answered")+strings.Count(log, "admin write failed") == len(callIDs)
+		return strings.Contains(log, "admin write answered") || strings.Contains(log, "admin write failed")
 	})
-	for account := range callIDs {
-		testutil.RequireEqual(t, "frozen of "+account, testutil.Must(h.admin.GetAccount(h.ctx, account)).Frozen, true)
+	testutil.RequireEqual(t, "frozen", testutil.Must(h.admin.GetAccount(h.ctx, "viewer")).Frozen, true)
+}
+
+func TestRequestWithoutACallIDThatArrivesAfterItsRepeatChangesNothing(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t)
+	connection := h.connectAdmin(0)
+	requireStatus := func(expected int, method, path, callID, body string) {
+		t.Helper()
+		testutil.RequireEqual(t, "status of "+path, connection.callUntilFinal(method, path, callID, body), expected)
 	}
+	requireStatus(http.StatusOK, http.MethodPost, "/v1/freezes", "freeze", `{"items": [{"account": "viewer", "frozen": true}]}`)
+	requireStatus(http.StatusBadRequest, http.MethodPost, "/v1/freezes", "", `{"items": [{"account": "viewer", "frozen": false}]}`)
+	requireStatus(http.StatusBadRequest, http.MethodPost, "/v1/periods/1/close", "", "")
+	requireStatus(http.StatusBadRequest, http.MethodPut, admin.PathBrokers+"3", "", `{"zone": "other"}`)
+	testutil.RequireEqual(t, "frozen", testutil.Must(h.admin.GetAccount(h.ctx, "viewer")).Frozen, true)
+
+	// The disputable top-up exceeds the limit, unless the other one precedes it.
+	limit := ledger.DefaultPolicy().DisputeLimit
+	requireAllowance := func(expected int64, callID, reference string, level int64) {
+		t.Helper()
+		const body = `{"items": [{"account": "viewer", "amount": %d, "class": "allowance", "reference": %q, "disputable": %t}]}`
+		requireStatus(http.StatusOK, http.MethodPost, "/v1/deposits", callID, fmt.Sprintf(body, level, reference, reference == "card"))
+		testutil.RequireEqual(t, "allowance", testutil.Must(h.admin.GetAccount(h.ctx, "viewer")).Balance.Allowance, expected)
+	}
+	requireAllowance(0, "", "card", limit+1)
+	requireAllowance(limit, "", "transfer", limit)
+	requireAllowance(limit, "", "card", limit+1)
+	requireAllowance(limit+1, "new call", "card", limit+1)
 }
 
 func TestLateCopyOfAChangeOfTheClusterChangesNothing(t *testing.T) {

@@ -1,8 +1,6 @@
 package adminserver
 
 import (
-	"cmp"
-	"crypto/rand"
 	"encoding/hex"
 	"net/http"
 	"strconv"
@@ -33,7 +31,7 @@ func (s *Server) handlePutSettings(request *http.Request, log *writeLog) (any, *
 	}
 	body.TitleWidths = nil
 	log.recordStart("settings", body)
-	digest := hashCall(request, cmp.Or(request.Header.Get(admin.HeaderCallID), rand.Text()), body)
+	digest := hashCall(request, body)
 	body.ChangeID = hex.EncodeToString(digest[:8])
 	ctx := request.Context()
 	var settings *admin.Settings

@@ -6,10 +6,8 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
-	"maps"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/base/codec"
@@ -24,32 +22,14 @@ import (
 // clusterShard stores the outcomes of the writes that concern no account.
 const clusterShard = 0
 
-// minCallerTimeout is the least time for which a caller without a call ID waits before it repeats a call.
-const minCallerTimeout = 500 * time.Millisecond
-
-// arrival is in the context of a request. Its entryCounts, by shard, were read before its time.
-type arrival struct {
-	time        time.Time
-	entryCounts map[uint16]uint64
-}
-
-type arrivalKey struct{}
-
-func (s *Server) recordArrival(ctx context.Context) context.Context {
-	s.entryCountMutex.Lock()
-	defer s.entryCountMutex.Unlock()
-	return context.WithValue(ctx, arrivalKey{}, arrival{time.Now(), s.entryCounts})
-}
-
-func (s *Server) recordEntryCounts(outcomes map[uint16]op.Outcome) {
-	s.entryCountMutex.Lock()
-	defer s.entryCountMutex.Unlock()
-	entryCounts := map[uint16]uint64{}
-	maps.Copy(entryCounts, s.entryCounts)
-	for shard, outcome := range outcomes {
-		entryCounts[shard] = outcome.Number
+// checkCallID refuses a write whose late copy could not be told from a new call.
+func checkCallID(request *http.Request) *protocol.Error {
+	isOptional := slices.ContainsFunc(admin.WriteRoutes, func(route *admin.WriteRoute) bool { return route.IsCallIDOptional && route.Path == request.URL.Path })
+	if isOptional || request.Header.Get(admin.HeaderCallID) != "" {
+		return nil
 	}
-	s.entryCounts = entryCounts
+	return protocol.Errorf(protocol.CodeInvalidArgument, "%s %s needs the header %s: send a new random value, such as a UUID, with each call, and the same value with each attempt of that call",
+		request.Method, request.URL.Path, admin.HeaderCallID)
 }
 
 // deriveWriteIDs returns equal IDs for the writes of two requests only if they have the same callID and operations.
@@ -71,6 +51,7 @@ func deriveWriteIDs(writes []pendingWrite, callID string) []op.WriteID {
 }
 
 // identifyWrites sets the ID of each write, and its scope if request has no call ID.
+// All equal requests without one thus share their refusals.
 func (s *Server) identifyWrites(request *http.Request, writes []pendingWrite) *protocol.Error {
 	ctx, callID := request.Context(), request.Header.Get(admin.HeaderCallID)
 	for index, id := range deriveWriteIDs(writes, cmp.Or(callID, rand.Text())) {
@@ -79,34 +60,14 @@ func (s *Server) identifyWrites(request *http.Request, writes []pendingWrite) *p
 	if callID != "" {
 		return nil
 	}
-	entryCounts, failure := s.readEntryCounts(ctx, writes)
-	if failure != nil {
-		return failure
-	}
-	// A partition that delays the read also hides that the caller has closed its connection.
-	arrived, _ := ctx.Value(arrivalKey{}).(arrival)
-	isSlow := time.Since(arrived.time) > minCallerTimeout
-	s.recordEntryCounts(entryCounts)
+	// A leader of an earlier version cannot decode a scope.
+	shards, failure := s.readShards(ctx, writes)
 	for index, id := range deriveWriteIDs(writes, "") {
-		if outcome, found := entryCounts[writes[index].shard]; found {
-			scope := op.WriteScope{Group: id.Group, EntryCount: outcome.Number, EarlierEntryCount: outcome.Number}
-			if isSlow {
-				scope.EarlierEntryCount = min(outcome.Number, arrived.entryCounts[writes[index].shard])
-			}
-			writes[index].WriteScope = scope
+		if _, found := shards[writes[index].shard]; found {
+			writes[index].WriteScope = op.WriteScope{Group: id.Group}
 		}
 	}
-	return nil
-}
-
-// readEntryCounts is readShards for a request without a call ID. It fails if the caller has closed its
-// connection by then, as it has for a request that waited in a paused broker.
-func (s *Server) readEntryCounts(ctx context.Context, writes []pendingWrite) (map[uint16]op.Outcome, *protocol.Error) {
-	outcomes, failure := s.readShards(ctx, writes)
-	if failure == nil && ctx.Err() != nil {
-		failure = protocol.Errorf(protocol.CodeUnavailable, "the caller of a request without the header %s has closed its connection", admin.HeaderCallID)
-	}
-	return outcomes, failure
+	return failure
 }
 
 // readShards returns the outcome of an op.GetEntryCount for each shard of writes that supports it.
@@ -145,7 +106,7 @@ func (s *Server) storeDecisions(ctx context.Context, decisions ...decision) *pro
 	requests := make([]shardRequest, len(decisions))
 	for index, next := range decisions {
 		requests[index] = shardRequest{next.write.shard, &op.Request{
-			Operation: &op.DecideWrite{Code: *next.code}, WriteID: next.write.WriteID, WriteScope: next.write.WriteScope,
+			Operation: &op.DecideWrite{Code: *next.code}, WriteID: next.write.WriteID,
 		}}
 	}
 	replies, failure := s.executeRequests(ctx, requests)
@@ -178,22 +139,15 @@ func newStoredRefusal(code protocol.Code) *protocol.Error {
 	return protocol.Errorf(code, "another attempt of this call was refused; a new call needs a new %s", admin.HeaderCallID)
 }
 
-func hashCall(request *http.Request, callID string, body any) [sha256.Size]byte {
-	encoded, _ := json.Marshal([]any{callID, request.Method, request.URL.Path, body}) // The body was decoded from JSON.
+func hashCall(request *http.Request, body any) [sha256.Size]byte {
+	encoded, _ := json.Marshal([]any{request.Header.Get(admin.HeaderCallID), request.Method, request.URL.Path, body}) // The body was decoded from JSON.
 	return sha256.Sum256(encoded)
 }
 
 // changeClusterOnce runs change, whose arguments are the path of request and body, unless another
-// attempt of the call has ended. Without a call ID, it only checks that the caller still waits.
+// attempt of the call has ended.
 func (s *Server) changeClusterOnce(request *http.Request, body any, change func() *protocol.Error) *protocol.Error {
-	ctx, callID := request.Context(), request.Header.Get(admin.HeaderCallID)
-	if callID == "" {
-		if _, failure := s.readEntryCounts(ctx, []pendingWrite{{shard: clusterShard}}); failure != nil {
-			return failure
-		}
-		return change()
-	}
-	digest := hashCall(request, callID, body)
+	ctx, digest := request.Context(), hashCall(request, body)
 	write := pendingWrite{shard: clusterShard, Request: op.Request{WriteID: op.WriteID{Group: [16]byte(digest[:])}}}
 	replies, failure := s.executeRequests(ctx, []shardRequest{{write.shard, &op.Request{Operation: &op.GetWriteOutcome{ID: write.WriteID}}}})
 	if failure != nil {

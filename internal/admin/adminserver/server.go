@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -86,9 +85,6 @@ type Server struct {
 	// slots holds one element for each request in progress.
 	slots  chan struct{}
 	window sendWindow
-	// entryCounts has the last one read from each shard. It is replaced, never modified.
-	entryCounts     map[uint16]uint64
-	entryCountMutex sync.Mutex
 }
 
 // handler answers an authorized request. It passes the attributes of its write,
@@ -145,7 +141,7 @@ func New(options Options) (*Server, error) {
 	}
 	for _, next := range s.listRoutes() {
 		s.mux.HandleFunc(next.pattern, func(writer http.ResponseWriter, request *http.Request) {
-			response, failure := s.serveRoute(next, request.WithContext(s.recordArrival(request.Context())))
+			response, failure := s.serveRoute(next, request)
 			httpjson.WriteResponse(writer, response, failure)
 		})
 	}
@@ -211,8 +207,13 @@ func (s *Server) serveRoute(next route, request *http.Request) (any, *protocol.E
 	if failure != nil {
 		return nil, failure
 	}
+	isRead := request.Method == http.MethodGet || request.Method == http.MethodHead || request.URL.Path == admin.PathBalances || request.URL.Path == admin.PathAudit
+	if !isRead {
+		if failure := checkCallID(request); failure != nil {
+			return nil, failure
+		}
+	}
 	// A write would wait for its log record, and keep a slot from the reads meanwhile.
-	isRead := request.Method == http.MethodGet || request.URL.Path == admin.PathBalances || request.URL.Path == admin.PathAudit
 	if err := s.options.LogOutput.CheckOutput(); err != nil && !isRead {
 		return nil, protocol.Errorf(protocol.CodeUnavailable, "%v", err)
 	}

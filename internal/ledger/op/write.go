@@ -32,15 +32,13 @@ var setWriteIDDefinition = define[SetWriteID](Definition{Kind: 42, Name: "set_wr
 func (*SetWriteID) Definition() *Definition { return setWriteIDDefinition }
 
 // WriteScope relates the attempts of a call that has no ID, each of which has its own WriteID.Group.
-// A write receives the outcome of any equal one that the shard has applied since its attempt began.
+// A write receives the stored refusal of any equal one.
 type WriteScope struct {
 	// Group replaces WriteID.Group as the key of stored outcomes. It depends only on the operations.
 	Group [16]byte
-	// EntryCount is the result of a GetEntryCount at the start of the attempt.
-	EntryCount uint64
-	// EarlierEntryCount is lower if that read was slow, so that the caller may have repeated the call before
-	// it. An equal write between the two counts may be that repeat, and yields protocol.CodeUnavailable.
-	EarlierEntryCount uint64
+	// Brokers send 0 for both counts, which only the replay of a stored log needs. An outcome that was stored up to
+	// EarlierEntryCount is ignored, and one up to EntryCount yields protocol.CodeUnavailable.
+	EntryCount, EarlierEntryCount uint64
 }
 
 // Transcode implements the binary encoding.
