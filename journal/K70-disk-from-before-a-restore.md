@@ -26,10 +26,29 @@ until all others have answered. That rule protects acknowledged writes, so it st
 
 Without the table, all identities are as before, so clusters that earlier releases restored keep working. Their old disks are not recognized until the next restore.
 
-What remains: a majority of old disks can serve billing, and gateways without the new file, between its first boot and the first dials of the restored brokers. `TestMajorityOfDisksFromBeforeARestoreTakesNoDeposit` shows that, and is expected to fail.
-
 The cost is that a restore always rewrites `chunkpay.toml`, which release 0.4 then refuses.
+
+## Callers of a majority that missed the restore
+
+That fix left the admin API open. Until a restored broker dialed them, a majority of old hosts acknowledged deposits, even from a command that had the restored configuration. A review by a model
+found a second gap: a gateway compared the restore only when it dialed, so one that was connected to such hosts stayed with them after it had received the new file.
+
+- The admin client, which the commands and the backup use, sends its restore in the header `Chunkpay-Restore`. A broker that has missed it answers `unavailable` before any effect, and the client goes on to the next broker.
+- A broker of release 0.4 ignores that header. Brokers therefore send it in every response, and a client with a restore takes no response without it.
+- Billing has no `chunkpay.toml`, so an admin token names the restore after which it was issued, and a broker treats that like the header. The manual's restore now gives billing a new token.
+  The tokens of an abandoned restore stay valid, since `override_generation` records it.
+- A gateway's connection to a broker fails at its next read once the file names another restore. The cost is that the requests in flight at that moment end as `unknown`, once for each restore, and are repeated.
+
+To let restored brokers refuse earlier tokens would force billing to renew. It would also stop billing at every restore, and it does not keep an earlier token from the old hosts, so it was not done.
+
+## What no fix can reach
+
+A caller with an earlier token and no new file, or a gateway without the new file, is still served by such a majority. Compare two runs in which those hosts and that caller are cut off from all
+others. In the first nobody restores, and the promise that a majority serves requires the write to be acknowledged. In the second the operator restores on the other side. Every message and every file on this side is the same in both, so every program
+acts the same. Only a lease from outside the cluster could tell them apart, and it would stop a healthy ledger whenever its issuer is down. So the manual has such hosts stopped, and
+`TestHostsThatMissedARestoreTakeNoDepositWithAnEarlierToken` is expected to fail. Hosts that still run 0.4 also ignore the restore in a token, so they serve a program that calls the API directly.
 
 ## Tests
 
 `TestDiskFromBeforeARestoreIsRefused` (real processes, two restores) and `TestBrokerAcceptsOnlyItsOwnRestoreAndEarlierGateways`. Both testers' scripts pass.
+`TestHostsThatMissedARestoreServeNoCallerThatKnowsIt` (real processes), `TestBrokerRefusesOnlyRestoresThatItHasMissed` and `TestRestoredClientTakesNoAnswerFromAnEarlierRelease` cover the callers.

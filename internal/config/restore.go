@@ -48,6 +48,12 @@ func (r Restore) validate() error {
 	return nil
 }
 
+// CanServe reports whether a broker of restore r may serve a caller whose configuration has the restore caller.
+// Callers keep running through a restore, so an earlier one is accepted.
+func (r Restore) CanServe(caller Restore) bool {
+	return caller == r || caller.Generation < r.Generation
+}
+
 // GetLastGeneration returns the highest generation that the operator's commands have started.
 // The disks and the archive that survive a failure may not know it.
 func (c *Cluster) GetLastGeneration() uint16 { return max(c.Restore.Generation, c.OverrideGeneration) }

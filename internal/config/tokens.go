@@ -41,9 +41,13 @@ func (c *Cluster) LoadAdminVerifier() (*auth.Verifier, error) {
 	return loadVerifier(c.KeyFiles().ResolvePath(keystore.AdminKeySetName), auth.Rules{Issuer: c.ID, Audience: adminAudience})
 }
 
-// LoadAdminIssuer returns the issuer of admin tokens.
+// LoadAdminIssuer returns the issuer of admin tokens. They name c.Restore, so that brokers from before it refuse them.
 func (c *Cluster) LoadAdminIssuer() (*auth.Issuer, error) {
-	return c.loadIssuer(keystore.AdminName, c.ID, adminAudience)
+	issuer, err := c.loadIssuer(keystore.AdminName, c.ID, adminAudience)
+	if err == nil && c.Restore != (Restore{}) {
+		issuer.Restore = c.Restore.String()
+	}
+	return issuer, err
 }
 
 func (c *Cluster) loadIssuer(keyName, issuer, audience string) (*auth.Issuer, error) {

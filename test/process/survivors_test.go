@@ -1,7 +1,6 @@
 package process_test
 
 import (
-	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -87,27 +86,4 @@ func TestUnfinishedRestoreIsRefusedAndRepeated(t *testing.T) {
 	h.restartBrokers()
 	h.requireOutput("balance "+subject, true, "777")
 	h.requireBalancedAudit()
-}
-
-func TestMajorityOfDisksFromBeforeARestoreTakesNoDeposit(t *testing.T) {
-	t.Parallel()
-	h := startCluster(t)
-	h.createAccount(payword.Cash, 1000)
-	h.requireOutput("backup", true, "Archived")
-	h.applyToBrokers(h.Kill)
-	hosts := t.TempDir()
-	copyPaths(t, hosts, os.DirFS(h.Config.Directory), config.FileName, "keys", "data")
-	h.applyToBrokers(h.WipeDisk)
-	h.requireOutput("restore", true, "Restored")
-	// The old hosts boot before any restored broker reaches them.
-	for _, id := range []string{"1", "2", "3"} {
-		broker := exec.CommandContext(h.ctx, clustertest.BuildExecutable(t), "broker", "--id", id, "--dir", hosts)
-		testutil.RequireNoError(t, broker.Start())
-		t.Cleanup(func() { _, _ = broker.Process.Kill(), broker.Wait() })
-	}
-	var violation error
-	if output, err := h.runCommand("deposit alice 500 --reference late"); err == nil {
-		violation = errors.New("the ledger from before the restore has answered: " + output)
-	}
-	testutil.ExpectBug(t, "K70", violation)
 }

@@ -63,6 +63,7 @@ type Client struct {
 	FirstContactTimeout time.Duration
 
 	addresses []string
+	restore   config.Restore
 	getToken  func() (string, error)
 	probeTLS  *tls.Config
 	http      *http.Client
@@ -84,7 +85,7 @@ func New(cluster *config.Cluster, token string) (*Client, error) {
 			return nil, err
 		}
 	}
-	client := &Client{RetryTimeout: DefaultRetryTimeout, probeTLS: tlsConfig, getToken: getToken, http: &http.Client{
+	client := &Client{RetryTimeout: DefaultRetryTimeout, restore: cluster.Restore, probeTLS: tlsConfig, getToken: getToken, http: &http.Client{
 		Transport: &http.Transport{
 			TLSClientConfig: tlsConfig, TLSHandshakeTimeout: connectTimeout,
 			DialContext: dialBroker,
@@ -322,7 +323,7 @@ func (c *Client) send(ctx context.Context, method, target, callID string, body [
 	go c.watchBroker(ctx, request.URL.Host, cancel)
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set(admin.HeaderCallID, callID)
-	response, err := c.http.Do(request)
+	response, err := c.sendRequest(c.http, request)
 	if operation, ok := errors.AsType[*net.OpError](err); ok && operation.Op == "dial" {
 		return false, protocol.Errorf(protocol.CodeUnavailable, "%v", err)
 	}

@@ -221,7 +221,7 @@ func (f *FeedClient) requestFromBroker(ctx context.Context, target string, timeo
 	if err != nil {
 		return err
 	}
-	response, err := f.http.Do(request)
+	response, err := f.client.sendRequest(f.http, request)
 	if err != nil {
 		return err
 	}

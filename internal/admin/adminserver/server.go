@@ -173,7 +173,7 @@ func (s *Server) addMonitoring() {
 // that it has received.
 func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) {
 	server := &http.Server{
-		Handler: s.mux, TLSConfig: tlsConfig, ReadTimeout: readTimeout,
+		Handler: http.HandlerFunc(s.serveRequest), TLSConfig: tlsConfig, ReadTimeout: readTimeout,
 		ErrorLog: slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),
 	}
 	drainer, connectionLimit := httpserver.NewDrainer(server), maxConnectionCount
@@ -196,6 +196,9 @@ func (s *Server) authorize(request *http.Request, roles []auth.Role) (*auth.Clai
 		return nil, failure
 	}
 	claims, failure := s.options.Verifier.VerifyToken(token)
+	if failure == nil {
+		failure = s.checkRestore(request, claims)
+	}
 	if failure == nil && !slices.ContainsFunc(roles, claims.HasRole) {
 		return nil, protocol.Errorf(protocol.CodeForbidden, "token of %q has roles %v, but the operation needs one of %v", claims.Subject, claims.Roles, roles)
 	}

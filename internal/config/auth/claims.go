@@ -43,6 +43,8 @@ type Claims struct {
 	Titles []string `json:"titles,omitzero"`
 	// Roles lists the roles of an admin token.
 	Roles []Role `json:"roles,omitempty"`
+	// Restore is the cluster's last restore when an admin token was issued, as GENERATION-ID, or empty.
+	Restore string `json:"restore,omitempty"`
 }
 
 // AllowsTitle reports whether the viewer may join the swarm of title.

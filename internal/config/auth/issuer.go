@@ -15,6 +15,9 @@ import (
 
 // Issuer signs tokens with Ed25519. It is safe for concurrent use.
 type Issuer struct {
+	// Restore is the Claims.Restore of every token. Set it before the first use.
+	Restore string
+
 	key              ed25519.PrivateKey
 	issuer, audience string
 }
@@ -40,6 +43,7 @@ func (i *Issuer) IssueToken(subject string, lifetime time.Duration, claims Claim
 		Issuer: i.issuer, Audience: jwt.ClaimStrings{i.audience}, Subject: subject,
 		ExpiresAt: jwt.NewNumericDate(time.Now().Add(lifetime)),
 	}
+	claims.Restore = i.Restore
 	return i.signClaims(&claims)
 }
 

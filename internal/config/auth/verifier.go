@@ -115,6 +115,7 @@ func (v *Verifier) readClaims(content jwt.MapClaims, claims *Claims) error {
 	for _, name := range roleNames {
 		claims.Roles = append(claims.Roles, Role(name))
 	}
+	claims.Restore, _ = content["restore"].(string)
 	for name, value := range content {
 		if value == nil || !v.isTitlesClaim(name) {
 			continue

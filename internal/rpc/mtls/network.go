@@ -99,9 +99,12 @@ func (n *Network) DialBroker(ctx context.Context, broker config.Node, protocol s
 	if n.WrapSocket != nil {
 		raw = n.WrapSocket(raw)
 	}
-	settings := n.tls.Get().Clone()
-	settings.ServerName, settings.NextProtos = identity.FormatServerName(), []string{formatProtocol(protocol, n.getRestore())}
-	connection := tls.Client(coalesce.Wrap(rawsocket.Wrap(raw)), settings)
+	settings, restore := n.tls.Get().Clone(), n.getRestore()
+	settings.ServerName, settings.NextProtos = identity.FormatServerName(), []string{formatProtocol(protocol, restore)}
+	if raw = rawsocket.Wrap(raw); n.Identity.Role == config.RoleGateway {
+		raw = &restoreBoundConnection{raw, restore, n.getRestore}
+	}
+	connection := tls.Client(coalesce.Wrap(raw), settings)
 	if err := n.completeHandshake(ctx, connection, settings); err != nil {
 		return nil, fmt.Errorf("connect to %v with protocol %s: %w", identity, protocol, err)
 	}

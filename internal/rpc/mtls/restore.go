@@ -3,6 +3,7 @@ package mtls
 import (
 	"crypto/tls"
 	"fmt"
+	"net"
 	"slices"
 	"strings"
 
@@ -35,6 +36,22 @@ func followRestore(cluster *config.Cluster, identity config.Identity) func() con
 	}
 	restore := cluster.Restore
 	return func() config.Restore { return restore }
+}
+
+// restoreBoundConnection is a gateway's connection to a broker. It fails once the gateway's
+// configuration names another restore than at the dial, because the broker may have missed that one.
+type restoreBoundConnection struct {
+	net.Conn
+	restore    config.Restore
+	getRestore func() config.Restore
+}
+
+func (c *restoreBoundConnection) Read(buffer []byte) (int, error) {
+	size, err := c.Conn.Read(buffer)
+	if current := c.getRestore(); current != c.restore {
+		return 0, fmt.Errorf("the connection belongs to restore %v, and %s now names restore %v", c.restore, config.FileName, current)
+	}
+	return size, err
 }
 
 func formatProtocol(protocol string, restore config.Restore) string {
@@ -70,7 +87,7 @@ func (n *Network) checkRestore(connection *tls.Conn, peer config.Identity) (err 
 		}
 	}
 	ownRestore := n.getRestore()
-	if peerRestore == ownRestore || peer.Role == config.RoleGateway && peerRestore.Generation < ownRestore.Generation {
+	if peerRestore == ownRestore || peer.Role == config.RoleGateway && ownRestore.CanServe(peerRestore) {
 		return nil
 	}
 	return &OtherRestoreError{peer, peerRestore, ownRestore}

@@ -1,0 +1,99 @@
+package process_test
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"net/http"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// restoreElsewhere restores the archive in a copy of the cluster directory, which it returns.
+// The running brokers are then hosts that have missed the restore, and no restored broker reaches them.
+func (h *harness) restoreElsewhere() (directory string) {
+	h.t.Helper()
+	h.requireOutput("backup", true, "Archived")
+	directory = h.t.TempDir()
+	copyPaths(h.t, directory, os.DirFS(h.Config.Directory), config.FileName, "keys", "archive")
+	// The running brokers keep their runtime records.
+	copied := testutil.Must(config.Load(directory))
+	copied.Broker.RuntimeDirectory = "none"
+	testutil.RequireNoError(h.t, copied.Save())
+	if output, err := h.runCommandIn(directory, "restore"); err != nil {
+		h.t.Fatalf("restore: %v: %s", err, output)
+	}
+	return directory
+}
+
+func (h *harness) runCommandIn(directory, line string) (string, error) {
+	output, err := exec.CommandContext(h.ctx, clustertest.BuildExecutable(h.t), append(strings.Fields(line), "--dir", directory)...).CombinedOutput()
+	return strings.TrimSpace(string(output)), err
+}
+
+// postDeposit returns the status of one deposit request, as billing sends it without the cluster's configuration.
+func (h *harness) postDeposit(token, account string) int {
+	connection := h.connectAdmin(0)
+	connection.token = token
+	connection.sendRequest(http.MethodPost, "/v1/deposits", account, `{"items": [{"account": "`+account+`", "amount": 500, "class": "cash", "reference": "`+account+`"}]}`)
+	response := testutil.Must(http.ReadResponse(bufio.NewReader(connection), nil))
+	response.Body.Close()
+	return response.StatusCode
+}
+
+func TestHostsThatMissedARestoreServeNoCallerThatKnowsIt(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t)
+	viewer := h.connectDevice(h.createAccount(payword.Cash, 1000), 0)
+	earlierToken := h.connectAdmin(0).token
+	restored := h.restoreElsewhere()
+
+	// Each command retries for up to 30 s.
+	var commands sync.WaitGroup
+	for _, line := range []string{"deposit alice 500 --reference a", "deposit alice 500 --reference b --admin-token " + earlierToken, "backup --admin-token " + earlierToken} {
+		commands.Go(func() {
+			if output, err := h.runCommandIn(restored, line); err == nil || !strings.Contains(output, "Stop the broker if it has missed that restore") {
+				t.Errorf("%.45s ended with %v, expected a refusal that names the restore: %s", line, err, output)
+			}
+		})
+	}
+	commands.Wait()
+	laterToken := testutil.Must(h.runCommandIn(restored, "admin-token billing --roles billing"))
+	if status := h.postDeposit(laterToken, "alice"); status != http.StatusServiceUnavailable {
+		t.Errorf("a token from after the restore got status %d, expected 503", status)
+	}
+	if cash := testutil.Must(h.admin.GetBalances(h.ctx, []string{"alice"}))[0].Cash; cash != 0 {
+		t.Errorf("the refused deposits have credited %d", cash)
+	}
+
+	// The gateway is connected to these brokers when it receives the restored configuration.
+	h.readBalance(viewer)
+	testutil.RequireNoError(t, os.Rename(restored+"/"+config.FileName, h.Config.ResolvePath(config.FileName)))
+	testutil.WaitUntil(t, 20*time.Second, "the gateway has left the brokers", func() bool {
+		ctx, cancel := context.WithTimeout(h.ctx, 3*time.Second)
+		defer cancel()
+		_, err := viewer.GetBalance(ctx)
+		return err != nil
+	})
+}
+
+// Neither the caller nor the brokers have received anything since the restore.
+func TestHostsThatMissedARestoreTakeNoDepositWithAnEarlierToken(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t)
+	h.restoreElsewhere()
+	var violation error
+	if h.postDeposit(h.connectAdmin(0).token, "alice") == http.StatusOK {
+		violation = errors.New("the ledger from before the restore has acknowledged a deposit")
+	}
+	testutil.ExpectBug(t, "K70", violation)
+}
