@@ -1,19 +1,23 @@
 # K163: a stitcher composed its own video from single bytes of a verified file
 
-A tester (a model) suggested it from reading, and it was then reproduced with ffmpeg against the unchanged programs. Release 0.4.0 has it too.
+A tester (a model) suggested it from reading, and it was then reproduced with ffmpeg against the unchanged programs. Release 0.4.0 has it too, and so had a page with `rewrittenPlaylists`.
 
 **How it showed.** A stitched playlist had one segment for each byte of a foreign video, each an `EXT-X-BYTERANGE` of length 1 in a segment of the title. ffmpeg joined them, and decoded 5 foreign frames.
 
 **Cause.** Every byte was verified, but the stitcher chose the ranges freely.
 
-**Fix.** A range of media in a stitched document must have an end and at least 64 bytes, which is less than any MP4 fragment or TS packet. A request that the end of its file would shorten to less is refused too.
-Requiring the publisher's own segment boundaries would refuse I-frame playlists and parts.
+**A fix that failed.** `watch` first refused ranges of fewer than 64 bytes. But a title has TS packets whose stuffing leaves one byte of payload. The first 64 bytes of such a packet, followed by any 124 bytes
+that end with the chosen one, are a valid packet. With two such ranges for each byte, ffmpeg again decoded 5 foreign frames through `watch`.
 
-**What remains.** The stitcher still chooses the order and the ranges, and is trusted with keys. By reading, a false AES key and IV set the first 16 bytes that a player decrypts from each segment. That was not tried.
+**Fix.** `watch` and the page have one rule, which they apply to the player's request. A range of a verified file must start and end where a chunk of the manifest does. The ranges of I-frame playlists and of parts
+are chunks too. Two other reads pass, because players make them by themselves: the first 64 bytes or more of a file, and a range that starts with a `sidx` box or a `Cues` element. Neither lets the stitcher choose
+where a piece starts. `watch` also lets a player resume a stalled response, if at least one whole chunk is left, and passes open ranges, which no stitched document may contain.
 
-**Cost.** A stitched subtitle playlist with a shorter range, or an MPD with an open `mediaRange`, is refused.
+**Rejected.** A check of the document alone depends on the player's parser. An `EXT-X-BYTERANGE` without an offset, or a second `BaseURL`, can give a player other ranges than those that were checked.
+Requiring only the start to be a boundary leaves the first byte of each chunk, and a long title has chunks that start with every value.
 
-**Test.** `TestStitcherCannotJoinSingleBytesOfVerifiedFiles`. The reproduction now decodes no foreign frame.
+**Cost.** A stitcher cannot divide the title's files anew. If HLS and DASH divide one file differently, the manifest has only the division of the first playlist, so the other is refused where it is finer.
+A stitched subtitle playlist with a range under 64 bytes, or an MPD with an open range, is refused. The page's download grew by 509 bytes.
 
-**In a page.** The npm package still has the bug with `rewrittenPlaylists`: its loader answers a request for one byte of a verified segment, as "expected failure, K163" in
-`web/test/loading.test.js` shows. No player was tried with such a playlist, and no fix was attempted. The same minimum would have to exempt the players' short reads of an index.
+**Tests.** `TestStitchedRangesAreThoseOfThePublisher`, `TestStitcherCannotJoinSingleBytesOfVerifiedFiles`, and "a stitched playlist gets no range ..." in `web/test/loading.test.js`. Both reproductions now decode no foreign frame.
+`TestEveryPackagedFormPlaysAsFromTheCDN` and "the publisher's ranges of the stitched title ..." in `web/test/forgery.test.js` show that stitched titles still play. No web player was tried with a composed playlist.

@@ -35,6 +35,33 @@ func (t *Title) IsPremiumFile(ctx context.Context, path string) (bool, error) {
 	return false, nil
 }
 
+// IsChunkBoundary reports whether a chunk starts or ends at offset in the file path.
+// The chunk of a label, which has one byte, does not count.
+func (t *Title) IsChunkBoundary(ctx context.Context, path string, offset int64) (bool, error) {
+	before, after := position{path, offset - 1}, position{path, offset}
+	// The bounds of pages overlap, so those that need no request are searched first.
+	for _, mayFetch := range []bool{false, true} {
+		for track := range t.slots {
+			for pageIndex := range t.slots[track] {
+				record := &t.root.tracks[track].pages[pageIndex]
+				if after.compare(record.lowest) < 0 || before.compare(record.highest) > 0 || !mayFetch && t.slots[track][pageIndex].chunks.Load() == nil {
+					continue
+				}
+				chunks, err := t.loadPage(ctx, track, pageIndex)
+				if err != nil {
+					return false, err
+				}
+				for index := range chunks {
+					if chunk := &chunks[index]; chunk.Path == path && chunk.Size > 1 && (chunk.Offset == offset || chunk.Offset+int64(chunk.Size) == offset) {
+						return true, nil
+					}
+				}
+			}
+		}
+	}
+	return false, nil
+}
+
 // VerifyFile checks that data is the whole file path. The error wraps
 // ErrNotListed if the title has no such file, and ErrHashMismatch if it differs.
 func (t *Title) VerifyFile(ctx context.Context, path string, data []byte) error {

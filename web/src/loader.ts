@@ -18,6 +18,7 @@ import {
   type PlayerRequest,
   type PlayerResponse,
 } from "./player.js";
+import { checkRewrittenRange } from "./ranges.js";
 import { findPremiumBitrate } from "./renditions.js";
 import { type Chunks, SegmentAssembler, type SendRequest } from "./segment.js";
 import { Timeline } from "./timeline.js";
@@ -343,7 +344,9 @@ export class TitleLoader {
       () => Math.min(getSlackSeconds(), getLimitSeconds()),
       request.signal,
     );
-    return this.#watchIntegrity(request, this.#assembler.assemble(request, chunks, parts, send));
+    const response = await this.#watchIntegrity(request, this.#assembler.assemble(request, chunks, parts, send));
+    if (!this.#options.rewrittenPlaylists) return response;
+    return checkRewrittenRange(await this.loadManifest(), chunks[0], request, response);
   }
 
   async #needsEntitlement(paths: string[]): Promise<boolean> {

@@ -147,7 +147,8 @@ export class Manifest {
   async findChunks(path: string, range: ByteRange): Promise<Chunk[]> {
     const chunks: Chunk[] = [];
     for (let offset = range.start; offset < Math.min(range.end, chunks[0]?.fileSize ?? Infinity);) {
-      const chunk = await this.#findChunk(path, offset);
+      const isMatch = (chunk: Chunk) => chunk.offset <= offset && offset < chunk.offset + chunk.size;
+      const chunk = await this.#findChunk(path, { start: offset, end: offset + 1 }, isMatch);
       if (!chunk) return [];
       chunks.push(chunk);
       offset = chunk.offset + chunk.size;
@@ -155,14 +156,19 @@ export class Manifest {
     return chunks;
   }
 
-  async #findChunk(path: string, offset: number): Promise<Chunk | undefined> {
-    const pages = this.#findPages(path, { start: offset, end: offset + 1 });
+  /** Whether a chunk starts or ends at `offset` in the file `path`. The chunk of a label, which has one byte, does not count. */
+  async isChunkBoundary(path: string, offset: number): Promise<boolean> {
+    const isMatch = (chunk: Chunk) => chunk.size > 1 && [chunk.offset, chunk.offset + chunk.size].includes(offset);
+    return (await this.#findChunk(path, { start: offset - 1, end: offset + 1 }, isMatch)) !== undefined;
+  }
+
+  /** Returns a chunk of the file `path` for which `isMatch` holds. It searches the pages that may cover a byte of `range`. */
+  async #findChunk(path: string, range: ByteRange, isMatch: (chunk: Chunk) => boolean): Promise<Chunk | undefined> {
+    const pages = this.#findPages(path, range);
     // The bounds of pages overlap, so those that need no request are searched first.
     const isAvailable = (page: Page) => page.loading !== undefined || page.inlineData.length > 0;
     for (const page of [...pages.filter(isAvailable), ...pages.filter((page) => !isAvailable(page))]) {
-      const chunk = (await this.#loadPage(page)).chunks.find(
-        (chunk) => chunk.path === path && chunk.offset <= offset && offset < chunk.offset + chunk.size,
-      );
+      const chunk = (await this.#loadPage(page)).chunks.find((chunk) => chunk.path === path && isMatch(chunk));
       if (chunk) return chunk;
     }
     return undefined;

@@ -324,6 +324,26 @@ describe(
       stitch(viewer, (text) => addInterstitial(text, `X-ASSET-URI="${adverts.url}/master.m3u8?${viewer.account}"`));
     const createOptIn = () => ({ options: { rewrittenPlaylists: { advertHosts: [] } } });
 
+    for (const [title, players] of [
+      ["single-file", ALL_PLAYERS],
+      ["indexed", DASH_PLAYERS],
+    ]) {
+      addTests(
+        `the publisher's ranges of the stitched title ${title}`,
+        players,
+        { title, ...createOptIn() },
+        async (viewer) => {
+          viewer.cdn.intercept = () => undefined;
+          await viewer.open(browser);
+          await viewer.waitUntil(
+            "it plays or fails",
+            ({ currentTime, errors }) => currentTime > 0.1 || errors.length > 0,
+          );
+          assert.deepEqual(viewer.state.errors, []);
+        },
+      );
+    }
+
     addTests("a stitched interstitial on an unlisted host", INTERSTITIAL_PLAYERS, createOptIn(), async (viewer) => {
       stitchInterstitial(viewer);
       await (

@@ -214,26 +214,31 @@ describe("a page's loading", { skip: findSkipReason("chrome"), concurrency: 4 },
     });
   }
 
-  test("expected failure, K163: a stitched playlist can take single bytes of a verified segment", async (t) => {
+  test("a stitched playlist gets no range of a verified segment that the publisher has not made", async (t) => {
     const viewer = await createViewer(t, { options: { rewrittenPlaylists: { advertHosts: [] } } });
     await (await viewer.open(browser)).waitForPosition(0.1);
-    const loadOneByte = async (url) => {
+    const loadRange = async (url, range) => {
       const send = async ({ url, headers }) => {
         const response = await fetch(url, { headers });
         return { status: response.status, url, data: await response.arrayBuffer() };
       };
       const { signal } = new AbortController();
-      const { data } = await window.chunkpay.load({
-        kind: "segment",
-        url,
-        headers: { Range: "bytes=100-100" },
-        signal,
-        send,
-      });
-      return data.byteLength;
+      const headers = { Range: `bytes=${range}` };
+      return (await window.chunkpay.load({ kind: "segment", url, headers, signal, send })).data.byteLength;
     };
-    const url = new URL("chunk-stream0-00001.m4s", viewer.config.url).href;
-    assert.equal(await viewer.page.evaluate(loadOneByte, url), 1);
+    const name = "chunk-stream0-00001.m4s";
+    const data = await readFile(join(await encodeTitle("short"), name));
+    const [size, indexStart] = [data.length, data.indexOf("sidx") - 4];
+    const sizesByRange = {
+      ...{ "100-100": 0, "0-0": 0, "0-62": 0, "100-223": 0, "100-": 0, [`${size - 1}-${size + 62}`]: 0 },
+      ...{ "0-": size, [`0-${size - 1}`]: size, "0-375": 376, [`${indexStart}-${indexStart + 43}`]: 44 },
+    };
+    for (const [range, expected] of Object.entries(sizesByRange))
+      assert.equal(
+        await viewer.page.evaluate(loadRange, new URL(name, viewer.config.url).href, range),
+        expected,
+        range,
+      );
   });
 
   test("expected failure, K19: a page does not leave a hung address of its only gateway name", async (t) => {

@@ -22,7 +22,7 @@ type Restriction struct {
 // maxURILineSize is the number of bytes that ffmpeg keeps of a line. A truncated URI can have another host.
 const maxURILineSize = 4095
 
-// MinRangeSize is less than any MP4 fragment or TS packet. From shorter ranges of verified files, a player would join any bytes that a stitcher chooses.
+// MinRangeSize is less than any MP4 fragment, init section or TS packet, so only a stitcher that joins its own video needs a shorter range.
 const MinRangeSize = 64
 
 const (

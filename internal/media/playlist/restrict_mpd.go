@@ -92,8 +92,8 @@ func (r *mpdRestrictor) restrictTag(e *element, scope elementScope) (xml.StartEl
 	}
 	for _, attribute := range e.Attr {
 		switch name := strings.ToLower(attribute.Name.Local); {
-		case name == "mediarange" && !isLongRange(attribute.Value):
-			return tag, fmt.Errorf("%s:%d: mediaRange is %.80q, expected FIRST-LAST with at least %d bytes", r.Name, e.line, attribute.Value, MinRangeSize)
+		case (name == "mediarange" || name == "range" && e.Name.Local != "RepresentationIndex" && !scope.isInDescriptor) && !isLongRange(attribute.Value):
+			return tag, fmt.Errorf("%s:%d: %s is %.80q, expected FIRST-LAST with at least %d bytes", r.Name, e.line, attribute.Name.Local, attribute.Value, MinRangeSize)
 		case attribute.Name.Space == "xmlns" && !slices.Contains(urlAttributes, name):
 		case name == "href" && strings.HasPrefix(attribute.Value, "urn:"): // It marks an empty remote element.
 		case slices.Contains(urlAttributes, name), scope.isInEventStream && slices.Contains(eventURLAttributes, name):

@@ -260,17 +260,34 @@ func TestStitcherCannotJoinSingleBytesOfVerifiedFiles(t *testing.T) {
 	for _, document := range []string{
 		formatMedia("#EXT-X-BYTERANGE:63@1", "t/0.ts"), formatMedia(`#EXT-X-MAP:URI="t/0.ts",BYTERANGE="1@1",BYTERANGE="64@1"`),
 		formatMedia(`#EXT-X-PART:DURATION=1,URI="t/0.ts",BYTERANGE="1@1"`), formatMPD("1-63"), formatMPD("199-"),
+		strings.Replace(formatMPD("0-199"), "<SegmentURL", `<Initialization sourceURL="t/0.ts" range="199-"/><SegmentURL`, 1),
 	} {
 		if status, _, _ := fetchFile(t, startStitched(document)); status != http.StatusBadGateway {
 			t.Errorf("%q: status %d, expected 502", document, status)
 		}
 	}
 	requireStatus(t, startStitched(formatMPD("1-64")), http.StatusOK)
-	segmentURL := listURLs(t, startStitched(formatMedia("#EXT-X-BYTERANGE:64@199", "t/0.ts")))[0]
-	for header, expected := range map[string]string{"bytes=199-262": "", "bytes=100-262": media[100:], "bytes=199-": "9", "bytes=1-64": media[1:65]} {
-		status, body, _ := fetchFile(t, segmentURL, "Range", header)
-		if expected == "" && status != http.StatusBadGateway || expected != "" && body != expected {
-			t.Errorf("%s: status %d with %q, expected %q", header, status, body, expected)
+}
+
+func TestStitchedRangesAreThoseOfThePublisher(t *testing.T) {
+	// The file has a header with an index at 100, and segments at 200 and 400. A part overlaps the first.
+	media := []byte(strings.Repeat("0123456789", 60))
+	copy(media[104:], "sidx")
+	content := startCDN(t)
+	content.addFiles("/t/", signFiles(t, map[string]string{"0.ts": string(media), "a.m3u8": formatMedia(
+		`#EXT-X-PART:DURATION=1,URI="0.ts",BYTERANGE="80@250"`, "#EXT-X-BYTERANGE:200@200", "0.ts", "#EXT-X-BYTERANGE:200@400", "0.ts")}))
+	content.addFiles("/", map[string]string{"stitched": formatMedia("#EXT-X-BYTERANGE:124@210", "t/0.ts")})
+	fixture := newFixture(t, content.URL+"/t/")
+	fixture.options.Stitching = &watch.Stitching{PlaylistURL: content.URL + "/stitched"}
+	segmentURL := listURLs(t, fixture.startEntry(t))[0]
+	for byteRange, expected := range map[string][]byte{
+		"200-399": media[200:400], "200-599": media[200:], "400-999": media[400:], "250-329": media[250:330],
+		"0-99": media[:100], "100-143": media[100:144], "390-599": media[390:], "599-": media[599:],
+		"210-333": nil, "200-263": nil, "276-399": nil, "1-64": nil, "599-662": nil, "500-662": nil, "0-0": nil, "0-62": nil, "100-100": nil, "101-164": nil,
+	} {
+		status, body, _ := fetchFile(t, segmentURL, "Range", "bytes="+byteRange)
+		if expected == nil && status != http.StatusBadGateway || expected != nil && body != string(expected) {
+			t.Errorf("bytes=%s: status %d with %q, expected %q", byteRange, status, body, expected)
 		}
 	}
 }

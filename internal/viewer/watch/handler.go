@@ -123,28 +123,15 @@ func (v *Viewer) serveVerified(current *exchange) error {
 	if err != nil {
 		return err
 	}
+	v.routes.setRequestedURL(current.titlePath, current.upstream)
+	reader := &retryingReader{ReadSeeker: file, ctx: ctx, viewer: v}
 	if v.stitching != nil {
-		if err := checkRangeEnd(current.request.Header.Get("Range"), file); err != nil {
+		if err := v.checkStitchedRange(current, reader); err != nil {
 			return err
 		}
 	}
-	v.routes.setRequestedURL(current.titlePath, current.upstream)
-	reader := &retryingReader{ReadSeeker: file, ctx: ctx, viewer: v}
 	current.serveContent(origin.FindContentType(current.titlePath), reader)
 	return reader.err
-}
-
-// checkRangeEnd fails if the end of file shortens the range in header to less than playlist.MinRangeSize.
-func checkRangeEnd(header string, file io.Seeker) error {
-	var first, last int64
-	if count, _ := fmt.Sscanf(header, "bytes=%d-%d", &first, &last); count < 2 || first == 0 {
-		return nil
-	}
-	size, err := file.Seek(0, io.SeekEnd)
-	if err == nil && last >= size && first < size && size-first < playlist.MinRangeSize {
-		return fmt.Errorf("range %q starts in the last %d bytes of a file of %d, and ends after it", header, playlist.MinRangeSize, size)
-	}
-	return err
 }
 
 // mayBeKey reports whether the player cannot be loading requested as media, which a CDN could
