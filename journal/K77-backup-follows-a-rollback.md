@@ -17,8 +17,24 @@ A refused shard's names and notes are not fetched either. The lag rises, so the 
 A tester of the fix found that `events` and `reconcile` then omitted the deposits since the rollback, whose entry counts the archive had already passed. Such a timeline is now marked, and its gap
 also has the items that are later than the last lost entry. `TestEventsHaveTheDepositsAfterAnAcceptedRollback` shows it.
 
-What remains, with the expected failure `TestStoppedBackupNoticesARollback`: a backup that was stopped until every rolled-back shard had passed the archive's count sees an ordinary gap. A snapshot has no hashes of earlier entries to compare.
+## A backup that was stopped meanwhile
 
-## Test
+Once every rolled-back shard had passed the archive's entry count, such a backup saw an ordinary gap. A snapshot has no hash of each earlier entry, but it lists the segments of 100 days of history, with their positions and times.
 
-`TestBackupRefusesARolledBackCluster`. The tester's script passes.
+From ledger version 4 on, a step of more than 3 s between the times of two entries ends a segment. A serving shard has an entry each second, so the restart on old disks starts a segment exactly at the fork.
+Before the backup accepts a snapshot of its own generation, it finds the segment that contains the archive's last entry count, and compares that segment's first time with the archive's own entry at that count. The two are equal
+in one history, whatever the clocks did. If the archive lacks that entry, it compares with the time of its last entry.
+
+| Option | Verdict |
+| --- | --- |
+| Compare with the brokers' feed | It holds 90 s at the peak |
+| A local file of the positions at which a broker became leader | It is lost with that broker, or out of reach while it is down |
+| A segment at each change of leader | It adds the closing of a segment to every failover |
+| **A segment after each pause** | Replicated, in every snapshot, and no new format |
+
+The cost is one more history file for each shard and outage, and that the backup loads a downloaded snapshot once more, one shard at a time. A shard that is still below version 4 is only checked at its other boundaries.
+The check needs 3 s between the last entry of the old disks and their restart. A backup of later entries, a stop of all brokers and the exchange of their disks all lie in that time.
+
+## Tests
+
+`TestBackupRefusesARolledBackCluster`, `TestStoppedBackupNoticesARollback`, `TestOutagesAndClockStepsAreNoRollback`, and `TestBackupThatWasStoppedDuringARollbackKeepsItsWrites` with real processes. The tester's script passes.

@@ -166,6 +166,8 @@ type Writer struct {
 	downloadEventCount int
 
 	graphs graphBuilder
+	// snapshotLoadMutex is held by readHistoryCatalog.
+	snapshotLoadMutex sync.Mutex
 
 	inventoriesMutex     sync.Mutex
 	hasStoredInventories bool

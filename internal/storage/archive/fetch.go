@@ -162,24 +162,29 @@ func (w *Writer) startTimeline(ctx context.Context, source Source, shard *shardA
 	if err != nil {
 		return nil, err
 	}
+	var file snapshotFile
 	var refusal error
-	err = source.ReadSnapshot(ctx, shard.id, func(position ledger.Position, input io.Reader) error {
+	err = source.ReadSnapshot(ctx, shard.id, func(position ledger.Position, input io.Reader) (err error) {
 		// The source would answer an error with a request to another broker.
-		if next.followsRollback, refusal = w.checkRollback(shard, position); refusal != nil {
+		if next.followsRollback, refusal = w.checkRollback(shard, position, false); refusal != nil {
 			return nil
 		}
-		if err := w.editManifest(markIncomplete); err != nil {
-			return err
-		}
-		start = &position
-		return shard.addSnapshot(next, position, func(output io.Writer) error {
+		file, err = storeSnapshot(next, position, func(output io.Writer) error {
 			_, err := io.Copy(output, input)
 			return err
 		})
+		return err
 	})
-	if err = cmp.Or(refusal, err); start == nil {
+	if err = cmp.Or(refusal, err); err == nil && !next.followsRollback {
+		next.followsRollback, err = w.checkFork(shard, file)
+	}
+	if err != nil {
+		return nil, errors.Join(err, os.RemoveAll(next.directory))
+	}
+	if err := w.editManifest(markIncomplete); err != nil {
 		return nil, err
 	}
+	start, err = &file.Position, shard.addSnapshot(file)
 	if err == nil {
 		w.Logger.Warn("archive has a gap in its entries, and continues from a snapshot; statements come from the brokers' history",
 			"shard", shard.id, "after_entry", end.EntryCount, "until_entry", start.EntryCount, "generation", start.Generation)

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
@@ -19,22 +18,4 @@ func TestRestoreLeavesNoCreditWithoutAPayer(t *testing.T) {
 		violation = fmt.Errorf("the accounts hold %d, of %d deposited", held, payerFunds)
 	}
 	testutil.ExpectBug(t, "K15", violation)
-}
-
-func TestStoppedBackupNoticesARollback(t *testing.T) {
-	c, directory := newTestCluster(t, 1), t.TempDir()
-	c.runSteps(100)
-	rollBack := c.captureDisks()
-	c.runSteps(100)
-	c.backUp(directory)
-	rollBack()
-	c.runSteps(1000)
-	var violation error
-	c.updateArchive(directory, func(writer *Writer) {
-		if err := writer.Fetch(t.Context(), c); !errors.Is(err, ErrRolledBack) {
-			testutil.RequireNoError(t, err)
-			violation = errors.New("the backup follows shards that were rolled back and have passed its entry counts since")
-		}
-	})
-	testutil.ExpectBug(t, "K77", violation)
 }

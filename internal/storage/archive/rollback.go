@@ -3,8 +3,10 @@ package archive
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/storage/history"
 )
 
 // ErrRolledBack reports a cluster that has lost archived entries without a restore or an override.
@@ -12,13 +14,13 @@ var ErrRolledBack = errors.New("the brokers have lost entries that the archive h
 
 // checkRollback refuses to continue shard from a snapshot at position, if that would hide archived
 // entries from a restore. The refusal is stored, because the entry counts soon pass the archive's again.
-// It reports whether the snapshot follows a rollback that w accepts.
-func (w *Writer) checkRollback(shard *shardArchive, position ledger.Position) (isRollback bool, err error) {
+// It reports whether the snapshot follows a rollback that w accepts. isFork is true if its content has shown one.
+func (w *Writer) checkRollback(shard *shardArchive, position ledger.Position, isFork bool) (isRollback bool, err error) {
 	end, generation := shard.findEnd()
 	if position.Generation > generation {
 		return false, nil
 	}
-	isBehind := position.Generation < generation || position.EntryCount < end.EntryCount
+	isBehind := isFork || position.Generation < generation || position.EntryCount < end.EntryCount
 	if _, readable := shard.findReadableEnd(); position.EntryCount == readable.EntryCount && position.Hash != readable.Hash {
 		isBehind = true
 	}
@@ -29,7 +31,69 @@ func (w *Writer) checkRollback(shard *shardArchive, position ledger.Position) (i
 	if !isRollback || w.AcceptsRollback {
 		return isRollback, err
 	}
-	return false, errors.Join(err, fmt.Errorf("%w: the shard is at entry %d of generation %d, and the archive at entry %d of generation %d. "+
+	return false, errors.Join(err, fmt.Errorf("%w: the shard is at entry %d of generation %d, and its history lacks the archive's entry %d of generation %d. "+
 		"Restore the cluster from this archive, or give up those entries with `backup --accept-data-loss`. If the cluster has been restored, send the backup its bundle and restart it",
 		ErrRolledBack, position.EntryCount, position.Generation, end.EntryCount, generation))
+}
+
+// checkFork is checkRollback for a downloaded snapshot, whose shard may have passed the archive's entry count since a rollback.
+// The restart after a rollback starts a segment of the history. The segment with the archive's last entry count then
+// begins at a time after that entry, and with another first entry than the archive has.
+func (w *Writer) checkFork(shard *shardArchive, downloaded snapshotFile) (isRollback bool, err error) {
+	last, end := shard.findReadableEnd()
+	if end.EntryCount == 0 || end.Generation != downloaded.Position.Generation {
+		return false, nil
+	}
+	catalog, err := w.readHistoryCatalog(shard, downloaded)
+	if err != nil {
+		return false, err
+	}
+	segments := append(slices.Clip(catalog.Closed), catalog.Open)
+	index := slices.IndexFunc(segments, func(segment history.Segment) bool {
+		return segment.Start.EntryCount < end.EntryCount && end.EntryCount <= segment.End.EntryCount
+	})
+	if index < 0 {
+		return false, nil
+	}
+	// The first comparison is exact. Retention, a gap or damage may have left only the second, which a clock that steps back could mislead.
+	segment, isFork := segments[index], false
+	if firstMillis, found := last.findEntryTime(segment.Start.EntryCount + 1); found {
+		isFork = segment.StartMillis > firstMillis
+	} else if endMillis, found := w.findEndTime(shard, last, end); found {
+		isFork = segment.StartMillis > endMillis+history.MaxTimeStep.Milliseconds()
+	}
+	if !isFork {
+		return false, nil
+	}
+	return w.checkRollback(shard, downloaded.Position, true)
+}
+
+// readHistoryCatalog loads one snapshot at a time, since each takes the memory of its shard.
+func (w *Writer) readHistoryCatalog(shard *shardArchive, file snapshotFile) (history.Catalog, error) {
+	w.snapshotLoadMutex.Lock()
+	defer w.snapshotLoadMutex.Unlock()
+	recorder := history.NewRecorder(shard.id, shard.shardCount)
+	err := file.read(recorder.Restore)
+	return recorder.GetCatalog(), err
+}
+
+// findEntryTime returns the time of the entry that ends at entryCount, in Unix milliseconds.
+func (t *timeline) findEntryTime(entryCount uint64) (timeMillis int64, found bool) {
+	record, path := t.log.FindRecord(entryCount)
+	timeMillis, err := ledger.ReadEntryTime(record.Entry)
+	return timeMillis, path != "" && err == nil
+}
+
+// findEndTime is findEntryTime for the end of t, which may be a snapshot.
+func (w *Writer) findEndTime(shard *shardArchive, t *timeline, end ledger.Position) (timeMillis int64, found bool) {
+	if timeMillis, found = t.findEntryTime(end.EntryCount); found {
+		return timeMillis, true
+	}
+	for _, file := range shard.listSnapshots() {
+		if file.getCursor() == (Cursor{t.number, end.EntryCount}) {
+			catalog, err := w.readHistoryCatalog(shard, file) // A replay reports the damage.
+			return catalog.Open.EndMillis, err == nil
+		}
+	}
+	return 0, false
 }

@@ -150,13 +150,17 @@ func (s *shardArchive) listSnapshots() []snapshotFile {
 	return slices.Clone(s.snapshots)
 }
 
-// addSnapshot writes the snapshot at position, and adds t if that is new.
-func (s *shardArchive) addSnapshot(t *timeline, position ledger.Position, write func(io.Writer) error) error {
+// storeSnapshot writes the snapshot of t at position. It is not part of the archive before addSnapshot.
+func storeSnapshot(t *timeline, position ledger.Position, write func(io.Writer) error) (snapshotFile, error) {
 	file, hasher := snapshotFile{t, snapshotRecord{Position: position}}, xxh3.New()
-	if err := writeFile(file.getPath(), func(output io.Writer) error { return write(io.MultiWriter(output, hasher)) }); err != nil {
-		return err
-	}
+	err := writeFile(file.getPath(), func(output io.Writer) error { return write(io.MultiWriter(output, hasher)) })
 	file.Checksum = hasher.Sum64()
+	return file, err
+}
+
+// addSnapshot lists a result of storeSnapshot, and its timeline if that is new.
+func (s *shardArchive) addSnapshot(file snapshotFile) error {
+	t, position := file.timeline, file.Position
 	return s.editInventory(func() {
 		if !slices.Contains(s.timelines, t) {
 			s.timelines = append(s.timelines, t)

@@ -323,11 +323,14 @@ func (i *indexer) writeSnapshot() error {
 	earlier := slices.DeleteFunc(i.archive.listSnapshots(), func(file snapshotFile) bool {
 		return file.timeline != i.timeline || !i.cursor.isAfter(file.getCursor())
 	})
-	err := i.archive.addSnapshot(i.timeline, snapshot.Position(), func(output io.Writer) error {
+	file, err := storeSnapshot(i.timeline, snapshot.Position(), func(output io.Writer) error {
 		size, err := snapshot.WriteTo(output)
 		i.replayedSize, i.snapshotDistance = 0, minSnapshotDistance+snapshotSpacing*size
 		return err
 	})
+	if err == nil {
+		err = i.archive.addSnapshot(file)
+	}
 	if err != nil || len(earlier) < 2 {
 		return err
 	}

@@ -48,19 +48,23 @@ func (l *Log) FindContradiction(position ledger.Position) string {
 	if end := l.End(); position.EntryCount == 0 || end.EntryCount == position.EntryCount && end.Hash == position.Hash {
 		return ""
 	}
-	for _, candidate := range l.listCandidates(ledger.Position{EntryCount: position.EntryCount - 1}) {
-		data, _ := l.readSegment(candidate) // Read reports the same failure.
-		for record, rest, err := ParseRecord(data); err == nil; record, rest, err = ParseRecord(rest) {
-			if record.Position.EntryCount != position.EntryCount {
-				continue
-			}
-			if record.Position.Hash == position.Hash {
-				return ""
-			}
-			return l.getPath(candidate)
-		}
+	if record, path := l.FindRecord(position.EntryCount); record.Position.Hash != position.Hash {
+		return path
 	}
 	return ""
+}
+
+// FindRecord returns the record whose position has entryCount, and the path of its file. The path is "" if no file has that record intact.
+func (l *Log) FindRecord(entryCount uint64) (record Record, path string) {
+	for _, candidate := range l.listCandidates(ledger.Position{EntryCount: entryCount - 1}) {
+		data, _ := l.readSegment(candidate) // Read reports the same failure.
+		for record, rest, err := ParseRecord(data); err == nil; record, rest, err = ParseRecord(rest) {
+			if record.Position.EntryCount == entryCount {
+				return record, l.getPath(candidate)
+			}
+		}
+	}
+	return Record{}, ""
 }
 
 // HasCorruptTail reports whether the last file has a whole record after End, which

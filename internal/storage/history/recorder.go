@@ -3,6 +3,7 @@ package history
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
@@ -19,6 +20,9 @@ const (
 	// A segment therefore closes at one item for every accountsPerItem accounts, within these limits.
 	minSegmentItemCount, maxSegmentItemCount = 1 << 12, 1 << 16
 	accountsPerItem                          = 16
+	// MaxTimeStep is the largest difference between the times of consecutive entries of a segment, from op.Version4 on.
+	// A serving shard has an entry each second, so a restart of all replicas starts a segment, by which a backup recognizes a rollback.
+	MaxTimeStep = 3 * time.Second
 )
 
 // Erasure removes the notes of an account's items up to an entry.
@@ -102,7 +106,8 @@ func (r *Recorder) Apply(entry []byte, results *ledger.Results) error {
 	defer r.mutex.Unlock()
 	open := &r.catalog.Open
 	previousMillis, previousVersion := open.EndMillis, r.Ledger.Version()
-	if timeMillis/MillisPerDay != open.StartMillis/MillisPerDay {
+	followsPause := previousVersion >= op.Version4 && max(timeMillis-previousMillis, previousMillis-timeMillis) > MaxTimeStep.Milliseconds()
+	if followsPause || timeMillis/MillisPerDay != open.StartMillis/MillisPerDay {
 		r.closeSegmentLocked()
 	}
 	r.segmentVersion = previousVersion

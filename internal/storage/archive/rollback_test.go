@@ -1,0 +1,77 @@
+package archive
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/internal/storage/history"
+)
+
+func (c *testCluster) upgradeToLatest() {
+	for shard := range uint16(testShardCount) {
+		c.applyBatch(shard, func(b *ledger.Batch) { b.Append(&op.Upgrade{Version: op.LatestVersion}) })
+	}
+}
+
+// runForDuration runs 10 steps at each of stepCount times that are interval apart.
+func (c *testCluster) runForDuration(stepCount int, interval time.Duration) {
+	for range stepCount {
+		c.now = c.now.Add(interval)
+		c.runSteps(10)
+	}
+}
+
+func TestStoppedBackupNoticesARollback(t *testing.T) {
+	for name, hasEntries := range map[string]bool{"archive ends in entries": true, "archive ends in a snapshot": false} {
+		t.Run(name, func(t *testing.T) {
+			c, directory := newTestCluster(t, 1), t.TempDir()
+			c.upgradeToLatest()
+			c.runForDuration(10, 10*time.Millisecond)
+			rollBack := c.captureDisks()
+			if c.runForDuration(10, 10*time.Millisecond); !hasEntries {
+				c.dropRecords()
+			}
+			c.backUp(directory)
+			expected := testutil.Must(c.tryRestore(t, copyArchive(t, directory), RestoreOptions{}))
+			rollBack()
+			c.now = c.now.Add(history.MaxTimeStep + time.Second)
+			c.runForDuration(100, 10*time.Millisecond)
+			c.updateArchive(directory, func(writer *Writer) {
+				if err := writer.Fetch(t.Context(), c); !errors.Is(err, ErrRolledBack) {
+					t.Fatalf("Fetch returned %v, expected %v", err, ErrRolledBack)
+				}
+			})
+			testutil.RequireNoError(t, tryAudit(t, directory))
+			for index, content := range testutil.Must(c.tryRestore(t, copyArchive(t, directory), RestoreOptions{})) {
+				testutil.RequireEqual(t, "restored balance", content.Balance, expected[index].Balance)
+			}
+			c.updateArchive(directory, func(writer *Writer) {
+				writer.AcceptsRollback = true
+				testutil.RequireNoError(t, writer.Summarize(t.Context(), c))
+			})
+			c.runForDuration(10, 10*time.Millisecond)
+			c.dropRecords()
+			c.backUp(directory)
+		})
+	}
+}
+
+func TestOutagesAndClockStepsAreNoRollback(t *testing.T) {
+	c, directory := newTestCluster(t, 1), t.TempDir()
+	c.upgradeToLatest()
+	steps := []time.Duration{0, 10 * time.Millisecond, time.Second, time.Minute, 25 * time.Hour, -20 * time.Millisecond, -time.Second, -time.Hour}
+	for range 40 {
+		for range 2 {
+			c.now = c.now.Add(steps[c.random.IntN(len(steps))])
+			c.runSteps(c.random.IntN(20))
+		}
+		if c.random.IntN(2) == 0 {
+			c.dropRecords()
+		}
+		c.updateArchive(directory, func(writer *Writer) { testutil.RequireNoError(t, writer.Fetch(t.Context(), c)) })
+	}
+}

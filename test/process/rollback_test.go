@@ -1,0 +1,55 @@
+package process_test
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/load/cluster"
+	"github.com/novellastream/chunkpay/internal/storage/history"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// startWithDiskCopies starts a cluster of one shard, and returns it with the function that rolls all disks back to this moment.
+func startWithDiskCopies(t *testing.T) (h *harness, rollBack func()) {
+	h = startClusterWith(t, cluster.Options{GatewayCount: gatewayCount, Configure: func(settings *config.Cluster) {
+		settings.ShardCount, settings.Broker.RuntimeDirectory = 1, "none"
+	}})
+	h.createAccount(payword.Cash, 1)
+	h.applyToBrokers(h.Terminate)
+	copies, copiedAt := t.TempDir(), time.Now()
+	copyPaths(t, copies, os.DirFS(h.Config.Directory), "data")
+	h.restartBrokers()
+	return h, func() {
+		h.applyToBrokers(h.Terminate)
+		copyPaths(t, h.Config.Directory, os.DirFS(copies), "data")
+		time.Sleep(time.Until(copiedAt.Add(history.MaxTimeStep)))
+		h.restartBrokers()
+	}
+}
+
+// readLastIndex returns the length of the longest log of shard 0.
+func (h *harness) readLastIndex() (lastIndex uint64) {
+	for _, replica := range testutil.Must(h.admin.GetStatus(h.ctx)).Shards[0].Replicas {
+		lastIndex = max(lastIndex, replica.LastIndex)
+	}
+	return lastIndex
+}
+
+func TestBackupThatWasStoppedDuringARollbackKeepsItsWrites(t *testing.T) {
+	t.Parallel()
+	h, rollBack := startWithDiskCopies(t)
+	subject := h.createAccount(payword.Cash, 4242)
+	h.requireOutput("backup", true, "Archived")
+	archivedIndex := h.readLastIndex()
+	rollBack()
+	h.waitUntil("the shard has passed the archive", func() bool {
+		h.createAccount(payword.Cash, 1)
+		return h.readLastIndex() > archivedIndex+10
+	})
+	h.requireOutput("backup", false, "as after a rollback of their disks")
+	h.restoreFromArchive()
+	h.requireOutput("balance "+subject, true, "4242")
+}
