@@ -6,9 +6,11 @@
 
 **Cause.** Only allowance in escrow was deferred. For cash, the chargeback went on to the next class at once.
 
-**Fix.** If the account has any allowance, cash in escrow is `pending` too, and only its redeemed part is taken from other credit.
+**First attempt.** Cash in escrow was `pending` only if the account had allowance. Any other account still got debt at once, as the manual of 0.4.0 says. An allowance that
+arrived before the refund repaid that debt, and the refund was then cash.
 
-**What remains.** An account without allowance still gets debt at once, as the manual has always said and callers may expect. An allowance that arrives before the refund repays that debt, and the refund
-is then cash. It pays no invoice, but it can lower the bill up to the bill amount. Deferring all cash would end this, at the price of that promise.
+**Fix.** Cash in escrow is always `pending`, and only its redeemed part is taken from other credit. Keeping the debt, but sparing the allowance, would have kept a paying subscriber from opening chains until the seal.
 
-**Tests.** `TestChargebackOfCashInEscrowTakesAllowanceOnlyForRedeemedTokens`. `TestAllowanceAfterAChargebackOfEscrowedCashStaysAllowance` is expected to fail.
+**Cost.** The result has such cash in `pending` and not in `amount`. The changelog gives that upgrade step.
+
+**Tests.** `TestChargebackOfCashInEscrowTakesAllowanceOnlyForRedeemedTokens` and `TestAllowanceAfterAChargebackOfEscrowedCashStaysAllowance`.

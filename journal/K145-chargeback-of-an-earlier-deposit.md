@@ -11,10 +11,20 @@
 **What remains.** The amount is still a lower bound, and the usual case now reports a shortfall although nothing is lost. Allowance reports none: its later top-ups are listed, and only an
 upward correction under 0.4.0 is not.
 
-**Test.** `TestChargebackOfAnEarlierDepositReportsWhatALaterCorrectionMayHide`.
+**No exact fix exists.** Take a disputable deposit of 100, tokens for 100 and a mistaken deposit of 100. If the tokens precede the mistake, the chargeback after its correction should take 100,
+and otherwise 0. Both orders leave version 3 in the same state. Statements do not help, because they sum tokens by day.
+
+**Tests.** `TestChargebackOfAnEarlierDepositReportsWhatALaterCorrectionMayHide`. `TestChargebackOfADepositFromVersion3IsExactInBothOrders` compares the hashes of the two states, and is expected to fail.
 
 ## The model
 
 Testers also found that the fix of K58 had loosened the model. It again excuses a shortfall only for deposits from before version 4, and bounds chargebacks at version 3.
 To exempt a chain from the check that earnings are never taken, it asked the ledger whether a correction was waiting at the chain's open. It now derives that from the requests and the events.
 In 100 seeds, it exempts the same 23,637 chains of promo as the ledger did, and 257 of cash in place of 273.
+
+Both allowances have since been narrowed.
+
+| Allowance | Before | Now |
+| --- | --- | --- |
+| Corrections and chargebacks may take less than the disputable deposits | By any shortfall of a deposit from before version 4 | Only by the shortfall of a top-up that four more followed before version 4, which is the case that the manual states. A deposit of version 4 must report no shortfall |
+| A later chain may spend earnings | All its tokens | Only as far as the account's other credit is awaited by a correction or an expiry, or is in the escrow of other chains meanwhile. That is the manual's "later chains use other credit" |

@@ -19,15 +19,20 @@ A chain that is opened while a lot waits gets a tag in three spare bits of its e
 
 ## Failed attempts
 
-- Treating charged-back cash in escrow as `pending`, like allowance, is simpler. It was dropped because the manual promises debt at once, and callers may rely on that. A counter
-  now marks that cash. It also removes the exchange for which the model's bound had been widened, and that allowance is gone from the model.
+- Treating charged-back cash in escrow as `pending`, like allowance, is simpler. It was dropped because the manual promises debt at once, and callers may rely on that, until K144 made it necessary. A counter
+  marks the cash for which debt was recorded. It also removes the exchange for which the model's bound had been widened, and that allowance is gone from the model.
 - The seeded comparison with open chains found four mistakes in the first version. A later chain used up deposits that an earlier one then needed. A refund repaid debt before the
   correction that had been waiting for it. An earlier correction gave way to a later chargeback. A deposit repaid the debt for escrow before the debt for spent credit.
 - The model, at 1,500 seeds, found that the first of those repairs let a waiting correction take earnings. It had counted a new deposit that repaid debt as credit that stood in for the escrow.
 
 ## What remains
 
-If earnings are in escrow, a chargeback records debt for them, and a deposit that repays this debt counts as used. A later correction then reports a shortfall, in the account's favour.
+If earnings were in escrow, a chargeback recorded debt for them, and a deposit that repaid this debt counted as used. A later correction then reported a shortfall, in the account's favour.
+Since [K144](K144-chargeback-turns-allowance-into-cash.md), a chargeback of cash waits for those earnings too, which it turns into deposits for its lot. See `TestChargebackAwaitsEarningsInEscrow`.
+
+That attempt fails if a correction is already waiting. The ledger does not know which chain holds deposits, so the correction would take the refund of the earnings, and the account would
+owe the chargeback as well. See `TestWaitingCorrectionTakesNoEarningsThatAChargebackNeeds`. In that case the debt, and so the bug, remains.
+`TestCorrectionTakesADepositThatRepaidDebtForEscrowedEarnings` is expected to fail, and the seeded comparison excuses no other case.
 
 ## Cost
 

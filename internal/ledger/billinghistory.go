@@ -31,8 +31,8 @@ type billingHistory struct {
 	droppedOverlap int64
 	// use followed the last record, and left deposits. Invariant: a replay ends with deposits.
 	use, deposits int64
-	// chargedBack is the part of funds.cashDeposits that was in escrow at its chargeback, which
-	// took other credit or recorded debt for it. It is neither a deposit nor earnings.
+	// chargedBack is the part of funds.cashDeposits that was in escrow at a chargeback before
+	// op.Version4, which recorded debt for it. It is neither a deposit nor earnings.
 	chargedBack int64
 	// firstNumber and lastNumber are indexes of billingRecords plus 1, or 0.
 	firstNumber, lastNumber uint32

@@ -83,11 +83,27 @@ func TestChargebackAwaitsTheTokensThatACancellationCannotTake(t *testing.T) {
 	d.expectReclaim(chargeback, 3000, op.Reclaim{})
 }
 
-func TestRefundOfChargedBackCashIsNeitherDepositNorEarnings(t *testing.T) {
-	a := newOracleAccount(newOracleFixture(t), 0)
+func TestAllowanceAfterAChargebackOfEscrowedCashStaysAllowance(t *testing.T) {
+	for tokenCount := range uint16(3) {
+		a := newOracleAccount(newOracleFixture(t), 0)
+		chargeback, terms := a.depositDisputable(payword.Cash, 100), a.escrowAmount(50, 2)
+		a.expectReclaim(chargeback, 0, op.Reclaim{Pending: 100})
+		a.fundAccount(a.account, payword.Allowance, 100)
+		a.redeemChain(terms, tokenCount, true)
+		a.expectReclaim(chargeback, 100, op.Reclaim{})
+		expectEqual(t, "balance", a.getBalance(a.account), protocol.Balance{Allowance: 100 - 50*int64(tokenCount)})
+	}
+}
+
+func TestRefundOfCashThatVersion3ChargedBackIsNeitherDepositNorEarnings(t *testing.T) {
+	f := newFixture(t, 1)
+	f.applyBatch(0, func(b *Batch) { b.Append(&op.Upgrade{Version: op.Version3}) })
+	a := newOracleAccount(f, 0)
 	a.sendStep(billingStep{"deposit", payword.Cash, 100})
 	terms := a.escrowAmount(100, 1)
 	a.sendStep(billingStep{"chargeback", payword.Cash, 0})
+	f.upgradeShards()
+	a.adjustDeposits(payword.Cash, -100)
 	a.fundAccount(a.account, payword.Allowance, 100)
 	a.redeemChain(terms, 0, true)
 	a.adjustDeposits(payword.Cash, -100)
@@ -204,4 +220,33 @@ func TestInvoiceLeavesEarningsThatMayHavePaidWhileACorrectionWaits(t *testing.T)
 	expectEqual(t, "paid amount", a.applyOperation(&op.PayInvoice{Account: a.account, Reference: a.makeReference(), Amount: 5000}).Amount, 0)
 	a.closeChain(used, 2)
 	a.expectReclaim(correction, -5000, op.Reclaim{})
+}
+
+func TestChargebackAwaitsEarningsInEscrow(t *testing.T) {
+	for tokenCount := range uint16(3) {
+		a := newOracleAccount(newOracleFixture(t), 100)
+		chargeback := a.depositDisputable(payword.Cash, 100)
+		a.sendStep(billingStep{"use", payword.Cash, 100})
+		terms := a.escrowAmount(50, 2)
+		a.expectReclaim(chargeback, 0, op.Reclaim{Pending: 100})
+		a.fundAccount(a.account, payword.Cash, 100)
+		a.redeemChain(terms, tokenCount, true)
+		correction, used := &op.Adjust{Account: a.account, Reference: a.makeReference(), Class: payword.Cash, Amount: -100}, 50*int64(tokenCount)
+		a.expectReclaim(correction, used-100, op.Reclaim{Shortfall: used})
+		expectEqual(t, "balance", a.getBalance(a.account), protocol.Balance{Earned: 100})
+	}
+}
+
+func TestWaitingCorrectionTakesNoEarningsThatAChargebackNeeds(t *testing.T) {
+	a := newOracleAccount(newOracleFixture(t), 100)
+	chargeback := a.depositDisputable(payword.Cash, 100)
+	a.sendStep(billingStep{"use", payword.Cash, 100})
+	a.fundAccount(a.account, payword.Cash, 100)
+	used := a.escrowAmount(100, 1)
+	a.adjustDeposits(payword.Cash, -100)
+	refunded := a.escrowAmount(100, 1)
+	a.applyOperation(chargeback)
+	a.redeemChain(refunded, 0, true)
+	a.redeemChain(used, 1, true)
+	expectEqual(t, "balance", a.getBalance(a.account), protocol.Balance{Earned: 100})
 }

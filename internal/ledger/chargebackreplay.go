@@ -26,19 +26,19 @@ type unrecordedDeposit struct {
 func (s *Shard) replayChargeback(row *accountRow, record *depositRecord, reference Reference) {
 	class, history := record.class, s.updateBillingHistory(record.accountIndex, record.class)
 	amount, shortfall := s.omitDeposit(row, history, record, reference)
-	inEscrow := max(0, min(amount, s.measureDeposits(row, class, history))-*row.value.available.Of(class))
-	added := lot{taken: amount, shortfall: shortfall, accountIndex: record.accountIndex, class: class, cause: causeChargeback, isDue: 1}
-	if class == payword.Allowance || row.value.available.Allowance+row.value.allowanceEscrow > 0 {
-		// Taking one class for the escrow of the other would exchange them at the refund.
-		added.taken, added.remaining = amount-inEscrow, inEscrow
+	// Other credit, or a debt that other credit repays, would be exchanged for the escrow at its refund.
+	funds := s.ensureFunds(record.accountIndex)
+	claimable := s.measureDeposits(row, class, history)
+	claimsEarnings := class == payword.Cash && !s.hasWaitingCorrection(funds, class)
+	if claimsEarnings {
+		claimable = funds.getHoldings(&row.value, class) - s.sumDueLots(funds, class) - history.chargedBack
 	}
-	s.ensureFunds(record.accountIndex)
+	inEscrow := max(0, min(amount, claimable)-*row.value.available.Of(class))
+	added := lot{remaining: inEscrow, taken: amount - inEscrow, shortfall: shortfall, accountIndex: record.accountIndex, class: class, cause: causeChargeback, isDue: 1}
 	event := Event{Class: class, Reference: reference, Operator: s.operator, Note: s.text}
-	if s.takeCredit(row, added.taken, event); inEscrow > added.remaining {
-		history.chargedBack += inEscrow
-		for _, earlier := range s.listLots(s.editFunds(row), class) {
-			earlier.value.precedesChargeback = 1
-		}
+	if s.takeCredit(row, added.taken, event); claimsEarnings {
+		// A lot consists of deposits, so these earnings become some. An earlier correction would take them first.
+		funds.addDeposits(class, max(0, inEscrow-s.measureDeposits(row, class, history)))
 	}
 	number := s.insertLot(reference, added)
 	if added.taken > 0 {
@@ -49,6 +49,15 @@ func (s *Shard) replayChargeback(row *accountRow, record *depositRecord, referen
 		event.Kind, event.Account, event.Amount = EventShortfall, row.key, shortfall
 		s.emitAccountEvent(event)
 	}
+}
+
+func (s *Shard) hasWaitingCorrection(funds *funds, class payword.Class) bool {
+	for _, lotRow := range s.listLots(funds, class) {
+		if lotRow.value.cause != causeChargeback {
+			return true
+		}
+	}
+	return false
 }
 
 // omitDeposit removes the deposit of record from history, and returns what its chargeback takes.

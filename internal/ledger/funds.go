@@ -42,8 +42,7 @@ type lot struct {
 	cause         lotCause
 	// isDue is 1 once the lot may be taken.
 	isDue uint8
-	// precedesChargeback is 1 if billingHistory.chargedBack has risen since, which then gives way to the lot.
-	precedesChargeback uint8
+	_     uint8
 }
 
 type lotCause uint8
@@ -268,7 +267,7 @@ func (s *Shard) collectLots(row *accountRow, class payword.Class, newNumber uint
 			expiringSum += lot.remaining - amount
 		} else {
 			unclaimed := deposits - expiringSum - dueSum
-			if class == payword.Cash && s.version >= op.Version3 && lot.precedesChargeback == 0 {
+			if class == payword.Cash && s.version >= op.Version3 {
 				unclaimed = max(0, unclaimed-s.readChargedBack(row, class))
 			}
 			shortfall = max(0, lot.remaining-unclaimed)

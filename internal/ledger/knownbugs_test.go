@@ -26,19 +26,6 @@ func TestAllowanceThatReturnsThroughASecondAccountPaysNoInvoice(t *testing.T) {
 	testutil.ExpectBug(t, "K7", violation)
 }
 
-func TestAllowanceAfterAChargebackOfEscrowedCashStaysAllowance(t *testing.T) {
-	a := newOracleAccount(newOracleFixture(t), 0)
-	chargeback, terms := a.depositDisputable(payword.Cash, 100), a.escrowAmount(50, 2)
-	a.applyOperation(chargeback)
-	a.fundAccount(a.account, payword.Allowance, 100)
-	a.closeChain(terms, 0)
-	var violation error
-	if balance := a.getBalance(a.account); balance != (protocol.Balance{Allowance: 100}) {
-		violation = fmt.Errorf("balance is %+v, expected an allowance of 100", balance)
-	}
-	testutil.ExpectBug(t, "K144", violation)
-}
-
 func TestCopyOfAFirstOpenAfterTheRetentionOpensNoChain(t *testing.T) {
 	d := &device{fixture: newOracleFixture(t), account: payer, session: payword.NewClientSession()}
 	d.fundAccount(payer, payword.Cash, 1e9)
@@ -66,4 +53,53 @@ func TestEscrowForACrashedPayeeReturnsWithinAnHour(t *testing.T) {
 		violation = fmt.Errorf("escrow is %d after an hour", escrow)
 	}
 	testutil.ExpectBug(t, "K12", violation)
+}
+
+func TestCorrectionTakesADepositThatRepaidDebtForEscrowedEarnings(t *testing.T) {
+	a := newOracleAccount(newOracleFixture(t), 100)
+	for _, step := range []billingStep{{"deposit", payword.Cash, 100}, {"use", payword.Cash, 100}, {"deposit", payword.Cash, 50}} {
+		a.sendStep(step)
+	}
+	terms := a.escrowAmount(150, 1)
+	for _, step := range []billingStep{{"adjust", payword.Cash, -50}, {"chargeback", payword.Cash, 0}, {"deposit", payword.Cash, 100}} {
+		a.sendStep(step)
+	}
+	a.redeemChain(terms, 0, true)
+	a.sendStep(billingStep{"adjust", payword.Cash, -100})
+	var violation error
+	if total, expected := computeTotal(a.getBalance(a.account)), computeTotal(a.computeBalance()); total != expected {
+		violation = fmt.Errorf("the total is %d, and would be %d without the refunded chain", total, expected)
+	}
+	testutil.ExpectBug(t, "K58", violation)
+}
+
+// Both orders leave version 3 in the same state, and their chargebacks should take different amounts.
+func TestChargebackOfADepositFromVersion3IsExactInBothOrders(t *testing.T) {
+	deposit, use := billingStep{"deposit", payword.Cash, 100}, billingStep{"use", payword.Cash, 100}
+	var violation error
+	var states []string
+	for _, steps := range [][]billingStep{{use, deposit}, {deposit, use}} {
+		f := newFixture(t, 1)
+		f.applyBatch(0, func(b *Batch) { b.Append(&op.Upgrade{Version: op.Version3}) })
+		a := newOracleAccount(f, 0)
+		a.requireStep(deposit)
+		for _, step := range steps {
+			if a.applyStep(step); step == use {
+				a.redeemChain(a.escrowAmount(step.amount, 1), 1, true)
+			} else {
+				a.applyOperation(&op.Deposit{Account: a.account, Reference: op.HashReference("mistake"), Amount: step.amount, Class: step.class})
+			}
+		}
+		f.shards[0].historyHash = newFixture(t, 1).shards[0].historyHash
+		states = append(states, fmt.Sprint(hashShard(f.shards[0])))
+		f.upgradeShards()
+		a.requireStep(billingStep{"adjust", payword.Cash, -100})
+		expected := a.applyStep(billingStep{"chargeback", payword.Cash, 0})
+		a.expectReclaim(&op.ChargeBack{Account: a.account, Reference: a.references[0]}, 0, op.Reclaim{Shortfall: 100})
+		if expected != 0 {
+			violation = fmt.Errorf("the chargeback after %v took 0, expected %d", steps, expected)
+		}
+	}
+	expectEqual(t, "hash of the state in the second order", states[1], states[0])
+	testutil.ExpectBug(t, "K145", violation)
 }

@@ -25,12 +25,15 @@ type financeModel struct {
 	chargebacks []*op.ChargeBack
 	// isCash and precedesVersion4 are keyed by the reference of a disputable deposit.
 	isCash, precedesVersion4 map[Reference]bool
+	// earlierTopUps has the references of each account's top-ups before op.Version4, in order.
+	earlierTopUps map[payword.AccountID][]Reference
 	// exchanged bounds what a chargeback at op.Version3 can take twice, by paying for cash with allowance.
 	exchanged map[*modelAccount]int64
 	// hasVersion3Chargeback has the accounts to which exchanged applies.
 	hasVersion3Chargeback map[*modelAccount]bool
 	// isLaterChain has the chains that were opened while a correction or an expiry waited for escrow, and so may spend earnings first.
 	isLaterChain map[payword.ChainID]bool
+	openChains   map[payword.ChainID]Event
 	openReclaims map[payword.AccountID][]*modelReclaim
 	// laterPromoChains has the open later chains of promo, until a further reclaim of their account is due.
 	laterPromoChains map[payword.ChainID]Event
@@ -42,8 +45,8 @@ func (s *simulation) startFinanceModel() {
 	s.finance = financeModel{
 		holdings: map[payword.AccountID]*ClassAmounts{}, earnings: map[payword.AccountID]*ClassAmounts{}, expiring: map[Reference]*op.DepositExpiring{},
 		isLaterChain: map[payword.ChainID]bool{}, isCash: map[Reference]bool{}, precedesVersion4: map[Reference]bool{},
-		exchanged: map[*modelAccount]int64{}, hasVersion3Chargeback: map[*modelAccount]bool{},
-		openReclaims: map[payword.AccountID][]*modelReclaim{}, laterPromoChains: map[payword.ChainID]Event{},
+		earlierTopUps: map[payword.AccountID][]Reference{}, exchanged: map[*modelAccount]int64{}, hasVersion3Chargeback: map[*modelAccount]bool{},
+		openChains: map[payword.ChainID]Event{}, openReclaims: map[payword.AccountID][]*modelReclaim{}, laterPromoChains: map[payword.ChainID]Event{},
 	}
 	for id := range s.accounts {
 		s.finance.holdings[id], s.finance.earnings[id] = new(ClassAmounts), new(ClassAmounts)
@@ -86,13 +89,14 @@ func (s *simulation) checkEvent(event *Event) {
 	case EventEarned:
 		*earnings += amount
 	case EventEscrowed:
+		s.finance.openChains[event.Chain] = *event
 		s.finance.isLaterChain[event.Chain] = s.shards[s.findShard(event.Account)].version >= op.Version4 && s.hasWaitingReclaim(event.Account, class)
 		if s.finance.isLaterChain[event.Chain] && class == payword.Promo {
 			s.finance.laterPromoChains[event.Chain] = *event
 		}
 	case EventSettled:
-		if s.finance.isLaterChain[event.Chain] {
-			*earnings = max(0, *earnings-event.Amount)
+		if delete(s.finance.openChains, event.Chain); s.finance.isLaterChain[event.Chain] {
+			*earnings = max(0, *earnings-event.Amount, min(*earnings, *holdings-s.computeReservedDeposits(event.Account, class)))
 		}
 		if _, isLater := s.finance.laterPromoChains[event.Chain]; isLater {
 			delete(s.finance.laterPromoChains, event.Chain)
@@ -134,6 +138,9 @@ func (s *simulation) stepDeposit() {
 		model.disputable += result.Amount
 		s.finance.isCash[deposit.Reference] = deposit.Class == payword.Cash
 		s.finance.precedesVersion4[deposit.Reference] = s.shards[s.findShard(deposit.Account)].version < op.Version4
+		if s.finance.precedesVersion4[deposit.Reference] && deposit.Class == payword.Allowance {
+			s.finance.earlierTopUps[deposit.Account] = append(s.finance.earlierTopUps[deposit.Account], deposit.Reference)
+		}
 		s.finance.chargebacks = append(s.finance.chargebacks, &op.ChargeBack{Account: deposit.Account, Reference: deposit.Reference})
 	}
 }
@@ -215,7 +222,7 @@ func (s *simulation) stepPayInvoice() {
 // finishReclaims subtracts from the model what each reclaim reports once no escrow is left,
 // and every disputable deposit is charged back.
 func (s *simulation) finishReclaims() {
-	// excused is what chargebacks of deposits from before op.Version4 report as shortfall.
+	// excused is what chargebacks report as shortfall because op.Version3 has dropped top-ups that followed their deposits.
 	reclaimed, excused := map[*modelAccount]int64{}, map[*modelAccount]int64{}
 	for _, operation := range s.finance.reclaims {
 		result, model, class := s.applyRequest(op.Request{Operation: operation}), s.accounts[*operation.RoutingKey()], payword.Cash
@@ -224,8 +231,13 @@ func (s *simulation) finishReclaims() {
 			expectEqual(s.t, "error of the record", codec.Decode(result.Record, &reclaim), nil)
 		}
 		expectEqual(s.t, "pending amount without escrow", reclaim.Pending, 0)
-		if chargeback, isChargeback := operation.(*op.ChargeBack); isChargeback && s.finance.precedesVersion4[chargeback.Reference] {
-			excused[model] += reclaim.Shortfall
+		if chargeback, isChargeback := operation.(*op.ChargeBack); isChargeback && !s.finance.precedesVersion4[chargeback.Reference] {
+			expectEqual(s.t, "shortfall of a chargeback", reclaim.Shortfall, 0)
+		} else if isChargeback {
+			topUps := s.finance.earlierTopUps[chargeback.Account]
+			if slices.Contains(topUps[:max(0, len(topUps)-topUpCount)], chargeback.Reference) {
+				excused[model] += reclaim.Shortfall
+			}
 		}
 		if adjust, isAdjust := operation.(*op.Adjust); isAdjust {
 			expectEqual(s.t, "taken amount plus shortfall", result.Amount-reclaim.Shortfall, adjust.Amount)

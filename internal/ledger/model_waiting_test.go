@@ -58,3 +58,20 @@ func (s *simulation) resetLaterPromoChains(account payword.AccountID, dueAt int6
 		}
 	}
 }
+
+// computeReservedDeposits returns the most of the deposits of class that a later chain must leave to
+// waiting reclaims: what those await, or the escrow of the other open chains, whose tokens come first.
+func (s *simulation) computeReservedDeposits(account payword.AccountID, class payword.Class) int64 {
+	var awaited, escrow int64
+	for _, reclaim := range s.finance.openReclaims[account] {
+		if reclaim.class == class && reclaim.expiresAt <= s.now.Unix() {
+			awaited += reclaim.remaining
+		}
+	}
+	for _, opened := range s.finance.openChains {
+		if awaited > 0 && opened.Account == account && opened.Class == class {
+			escrow += opened.Amount
+		}
+	}
+	return max(awaited, escrow)
+}

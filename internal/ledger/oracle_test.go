@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -160,6 +161,20 @@ func (a *oracleAccount) requireStep(step billingStep) {
 	}
 }
 
+// hasPendingAdjustment repeats the negative adjustments, which reads their outcomes.
+func (a *oracleAccount) hasPendingAdjustment() bool {
+	for index, step := range a.steps {
+		if step.name == "adjust" && step.amount < 0 {
+			var reclaim op.Reclaim
+			result := a.applyOperation(&op.Adjust{Account: a.account, Reference: a.references[index], Amount: step.amount, Class: step.class})
+			if expectEqual(a.t, "error of the record", codec.Decode(result.Record, &reclaim), nil); reclaim.Pending > 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // listChargebacks returns a step for each deposit in steps that has none.
 func listChargebacks(steps []billingStep) (chargebacks []billingStep) {
 	for index, step := range steps {
@@ -251,7 +266,7 @@ func TestRefundedChainsChangeNoOutcomeOfTheOracle(t *testing.T) {
 		class := disputableClasses[random.IntN(2)]
 		var chains []payword.Terms
 		var trace []string
-		// A deposit is used when it repays debt. The oracle has no such debt while earnings are in escrow, so a correction takes more there.
+		// While a correction waits, a chargeback records debt for earnings in escrow. See TestCorrectionTakesADepositThatRepaidDebtForEscrowedEarnings.
 		mayExceed := false
 		for range 3 + random.IntN(20) {
 			if usable := account.computeUsable(class); usable > 0 && random.IntN(2) == 0 {
@@ -261,8 +276,10 @@ func TestRefundedChainsChangeNoOutcomeOfTheOracle(t *testing.T) {
 				account.redeemChain(chains[0], 0, true)
 				chains, trace = chains[1:], append(trace, "refund")
 			}
-			account.sendStep(account.drawStep(random, class))
-			mayExceed = mayExceed || class == payword.Cash && account.initialEarnings > 0 && account.getBalance(account.account).Debt > account.debt
+			step := account.drawStep(random, class)
+			followsWaitingCorrection := step.name == "chargeback" && class == payword.Cash && account.initialEarnings > 0 && account.hasPendingAdjustment()
+			account.sendStep(step)
+			mayExceed = mayExceed || followsWaitingCorrection && account.getBalance(account.account).Debt > account.debt
 			trace = append(trace, fmt.Sprint(account.steps[len(account.steps)-1], account.getBalance(account.account)))
 		}
 		for _, terms := range chains {
