@@ -218,6 +218,9 @@ func (d *TLSDialer) FetchDirectory(baseURL string) DirectorySource {
 		if err != nil {
 			return nil, err
 		}
+		// net/http continues the dial of a request that has ended. Its SYNs would load a congested
+		// network for minutes, and its handshake would take an admission from a viewer.
+		defer httpClient.CloseIdleConnections()
 		response, err := httpClient.Do(request)
 		if err != nil {
 			return nil, err
