@@ -200,8 +200,8 @@ func TestLimitFallsWithTimeoutsAndRecovers(t *testing.T) {
 		if count := sendRounds(1, true); count != offeredCount {
 			f.Errorf("a healthy broker received %d requests before any reply, expected %d", count, offeredCount)
 		}
-		// The limit is twice the load, and only decays until it is reached. Each timeout then halves it.
-		if count := sendRounds(6, true); count == 0 || count > offeredCount/16 {
+		// The limit is twice the load, and each timeout halves it.
+		if count := sendRounds(5, true); count == 0 || count > offeredCount/16 {
 			f.Errorf("an overloaded broker received %d requests, expected 1 to %d", count, offeredCount/16)
 		}
 		sendRounds(39, false)

@@ -20,6 +20,8 @@ const (
 	fairnessBytes = 256
 	// activeTime is how long after it was last reached a limit is still lowered by late replies.
 	activeTime = 2 * time.Second
+	// A reply after overdueReplyTime, or a timeout, also undoes the last increase of a limit that has not been reached, down to idleLimitBytes.
+	overdueReplyTime = time.Second
 
 	// The target of saturated brokers is one and a half times the unloaded reply time, and queueAllowance.
 	queueAllowance = 30 * time.Millisecond
@@ -79,6 +81,8 @@ func (l *inFlightLimit) recordReply(sample replySample, now time.Time) {
 		l.maxBytes = max(l.maxBytes, sample.inFlightBytes*min(factor, maxFactor)+fairnessBytes)
 	} else if isActive {
 		l.maxBytes = max(min(l.maxBytes, sample.maxBytes*max(factor, 1/maxLimitFactor)), minLimitBytes)
+	} else if sample.replyTime >= overdueReplyTime {
+		l.maxBytes = min(l.maxBytes, max((sample.maxBytes-fairnessBytes)/maxLimitFactor, idleLimitBytes))
 	}
 }
 
