@@ -87,24 +87,36 @@ func (f *fixture) throttleCPU(cpu int, share float64) (removeLimit func()) {
 	return removeLimit
 }
 
+// redemptionBurst is a scenario in which leaverCount viewers, which are five sixths of all, leave within seconds.
+type redemptionBurst struct {
+	prepareResource      func(*fixture) brokerResource
+	leaverCount, seconds int
+	expectedMissCause    string
+}
+
+// The generator of one burst needs up to 12 cores, so the runs are sequential.
 func TestFirstCommitmentsPassABurstOfRedemptions(t *testing.T) {
-	t.Parallel()
-	for name, prepareResource := range map[string]func(*fixture) brokerResource{"cpu": (*fixture).prepareBrokerCPU, "bandwidth": (*fixture).prepareBrokerBandwidth} {
+	const largeBurstMiss = "joiners wait for the brokers and the generator in a burst of this size"
+	for name, burst := range map[string]redemptionBurst{
+		"cpu":             {(*fixture).prepareBrokerCPU, 20_000, 5, largeBurstMiss},
+		"bandwidth":       {(*fixture).prepareBrokerBandwidth, 20_000, 5, largeBurstMiss},
+		"small-bandwidth": {(*fixture).prepareBrokerBandwidth, viewerCount, 8, ""},
+	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			runVariants(t, func(_ *testing.T, f *fixture) { f.runRedemptionBurst(prepareResource(f)) })
+			forEachVariant(t, func(t *testing.T, proxy proxyName) { startService(t, proxy).runRedemptionBurst(burst) })
 		})
 	}
 }
 
-// runRedemptionBurst gives the brokers twice their steady use of resource, and then lets most viewers leave.
-func (f *fixture) runRedemptionBurst(resource brokerResource) {
-	const steadyStart, limitStart, burstStart, burstEnd, secondCount = 4, 12, 15, 23, 60
+// runRedemptionBurst gives the brokers twice their steady use of a resource, and then lets most viewers leave.
+func (f *fixture) runRedemptionBurst(burst redemptionBurst) {
+	const steadyStart, limitStart, burstStart, secondCount = 4, 12, 15, 75
+	resource, burstEnd := burst.prepareResource(f), burstStart+burst.seconds
 	audience := buildWorkload(secondCount,
 		workload.Event{Type: workload.Join, Count: 20 * secondCount, Over: secondCount, Title: new(0)},
-		workload.Event{At: burstStart, Type: workload.Leave, Count: viewerCount, Over: burstEnd - burstStart})
+		workload.Event{At: burstStart, Type: workload.Leave, Count: burst.leaverCount, Over: workload.Seconds(burst.seconds)})
 	// With one title and ample upload, no joiner waits for an uploader to appear.
-	audience.Viewers.InitialCount, audience.Catalog.TitleCount = viewerCount*6/5, 1
+	audience.Viewers.InitialCount, audience.Catalog.TitleCount = burst.leaverCount*6/5, 1
 	audience.UploadClasses = []workload.UploadClass{{Fraction: 1, UploadMbps: 200, CacheMiB: 1024}}
 	f.startBench(audience)
 	measureRate := func(from, to int) float64 {
@@ -119,10 +131,11 @@ func (f *fixture) runRedemptionBurst(resource brokerResource) {
 	f.waitForSecond(secondCount)
 	removeLimit()
 	line := f.finishBench()
+	line.expectedMissCause = burst.expectedMissCause
 
 	counters := line.sumSeconds(burstStart+1, burstEnd).Counters
 	f.t.Logf("the brokers use %.0f%% of %.3g a second, for %d redemptions and %d opens a second", 100*utilization, capacity,
-		counters[measure.RedemptionsAcknowledged]/(burstEnd-burstStart-1), counters[measure.ChainsOpened]/(burstEnd-burstStart-1))
+		counters[measure.RedemptionsAcknowledged]/int64(burst.seconds-1), counters[measure.ChainsOpened]/int64(burst.seconds-1))
 	if utilization < 0.8 {
 		f.t.Error("expected a use of at least 80%")
 	}

@@ -136,9 +136,8 @@ func TestConnectionsOutlastATotalCut(t *testing.T) {
 		if p99 := line.findP99(measure.RedeemLatency, faultEnd+5, faultEnd+5+windowSeconds); p99 > rawsocket.MinRetransmissionLimit {
 			t.Errorf("the p99 of redemptions is %v, expected at most one retransmission timeout of %v", p99, rawsocket.MinRetransmissionLimit)
 		}
-		line.expectedMissCause = "TCP retransmits only every 16 s"
-		// The opens include those of joiners, whose connections are new.
-		line.checkP99(measure.RedeemLatency, faultEnd+5, faultEnd+5+windowSeconds)
+		// TCP resumes only at its next retransmission.
+		testutil.ExpectBug(t, "K174", line.findP99Violation(measure.HonestLatency, faultEnd+5, faultEnd+5+windowSeconds))
 		if t.Logf("the service has accepted %d connections", handshakeCount); handshakeCount > viewerCount/2 {
 			t.Errorf("the handshake count is %d, expected at most %d", handshakeCount, viewerCount/2)
 		}
@@ -165,7 +164,12 @@ func TestAudienceReturnsAfterEveryGatewayIsKilled(t *testing.T) {
 func testAudienceReturns(t *testing.T, queueTime time.Duration) {
 	t.Parallel()
 	runVariants(t, func(t *testing.T, f *fixture) {
-		const faultEnd, secondCount = faultStart + restartSeconds, faultStart + 540
+		const faultEnd, deadline = faultStart + restartSeconds, faultStart + 400
+		secondCount := deadline
+		if queueTime > shortQueueTime {
+			// This run can miss the deadline, and must then still recover.
+			secondCount = faultStart + 540
+		}
 		f.startBench(buildWorkload(secondCount))
 		f.restartGateways(queueTime, faultStart)
 		// A viewer whose reset was lost still believes that it is connected, so the gateways count.
@@ -180,6 +184,10 @@ func testAudienceReturns(t *testing.T, queueTime time.Duration) {
 			seconds := (index + 1) * windowSeconds
 			if int64(count) >= line.Measurements.Seconds[faultEnd+seconds].Counters[measure.WatchingViewers]*99/100 {
 				t.Logf("99%% are connected after %d s", seconds)
+				if faultEnd+seconds >= deadline {
+					line.expectedMissCause = "dials back off for minutes behind a long queue"
+					line.reportLatencyMiss("the audience has returned at second %d, expected before second %d", faultEnd+seconds, deadline)
+				}
 				testutil.RequireEqual(t, "the count has risen steadily", slices.IsSorted(counts[:index+1]), true)
 				return
 			}

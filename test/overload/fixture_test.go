@@ -49,14 +49,19 @@ type fixture struct {
 	queueHistory []queueCounts
 }
 
-// runVariants runs test several times without a proxy and once behind each, all in parallel.
-func runVariants(t *testing.T, test func(*testing.T, *fixture)) {
+// forEachVariant runs test several times without a proxy and once with each.
+func forEachVariant(t *testing.T, test func(*testing.T, proxyName)) {
 	for index, proxy := range append(slices.Repeat([]proxyName{noProxy}, *runCount), haproxy, nginx) {
-		t.Run(cmp.Or(string(proxy), fmt.Sprint("direct-", index+1)), func(t *testing.T) {
-			t.Parallel()
-			test(t, startService(t, proxy))
-		})
+		t.Run(cmp.Or(string(proxy), fmt.Sprint("direct-", index+1)), func(t *testing.T) { test(t, proxy) })
 	}
+}
+
+// runVariants runs the variants of test in parallel.
+func runVariants(t *testing.T, test func(*testing.T, *fixture)) {
+	forEachVariant(t, func(t *testing.T, proxy proxyName) {
+		t.Parallel()
+		test(t, startService(t, proxy))
+	})
 }
 
 func startService(t *testing.T, proxy proxyName) *fixture {

@@ -23,6 +23,7 @@ type timeline struct {
 	*report.Report
 	queueHistory []queueCounts
 	// expectedMissCause, unless it is empty, marks the latency goals of the run as expected to fail.
+	// Unlike testutil.ExpectBug, it allows a run to meet them, since only some runs miss.
 	expectedMissCause string
 }
 
@@ -30,7 +31,7 @@ type timeline struct {
 func (l *timeline) reportLatencyMiss(format string, arguments ...any) {
 	l.t.Helper()
 	if text := fmt.Sprintf(format, arguments...); l.expectedMissCause != "" {
-		l.t.Logf("EXPECTED FAILURE, because %s: %s", l.expectedMissCause, text)
+		l.t.Logf("expected failure, K174, because %s: %s", l.expectedMissCause, text)
 	} else {
 		l.t.Error(text)
 	}
@@ -85,11 +86,19 @@ func (l *timeline) checkRecovery(faultEnd int, minShare float64, maxSeconds int)
 	}
 }
 
-func (l *timeline) checkP99(distribution measure.Distribution, from, to int) {
+func (l *timeline) findP99Violation(distribution measure.Distribution, from, to int) error {
 	l.t.Helper()
 	p99 := l.findP99(distribution, from, to)
 	if l.t.Logf("the p99 of %s from second %d to %d is %v", distribution, from, to, p99); p99 > maxP99 {
-		l.reportLatencyMiss("the p99 is %v, expected at most %v", p99, maxP99)
+		return fmt.Errorf("the p99 is %v, expected at most %v", p99, maxP99)
+	}
+	return nil
+}
+
+func (l *timeline) checkP99(distribution measure.Distribution, from, to int) {
+	l.t.Helper()
+	if violation := l.findP99Violation(distribution, from, to); violation != nil {
+		l.reportLatencyMiss("%v", violation)
 	}
 }
 
