@@ -31,7 +31,10 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-var failoverViewerCount = flag.Int("viewers", 12, "connected viewers, and logins, in each case of the failover test")
+var (
+	failoverViewerCount = flag.Int("viewers", 12, "connected viewers, and logins, in each case of the failover test")
+	maxFailoverTime     = flag.Duration("max-failover-time", testTimeout, "limit on each request and login of the failover test; the goal of 6s needs a host with spare CPU")
+)
 
 // faultWindow is the time after a fault over which requests and logins are spread.
 const faultWindow = 5 * time.Second
@@ -161,7 +164,7 @@ var hostFaults = map[string]hostFault{
 	}, func(p *hostPair) { p.areKeysWithheld.Store(false) }},
 }
 
-// measureFailover injects fault, requires that each viewer is then served, and logs how long that takes.
+// measureFailover injects fault, requires that each viewer is then served within maxFailoverTime, and logs how long that takes.
 func (p *hostPair) measureFailover(fault hostFault, requestCount, loginCount int, create func() requester) {
 	groups := map[string][]requester{"requests": p.connectRequesters(requestCount, create)}
 	for range loginCount {
@@ -190,6 +193,9 @@ func (p *hostPair) measureFailover(fault hostFault, requestCount, loginCount int
 		slices.Sort(values)
 		count := len(values)
 		p.t.Logf("%d %s: median %v, p99 %v, maximum %v", count, name, values[count/2], values[count*99/100], values[count-1])
+		if values[count-1] > *maxFailoverTime {
+			p.t.Errorf("the slowest of the %s took %v, expected at most %v", name, values[count-1], *maxFailoverTime)
+		}
 	}
 }
 

@@ -132,17 +132,32 @@ func TestViewersWorkBehindEachProxy(t *testing.T) {
 
 func TestCaddyLogsNoLoginToken(t *testing.T) {
 	t.Parallel()
+	// Caddy answers 502 if a host fails a request, and 503 if every host has failed its check before.
+	t.Run("without checks", func(t *testing.T) {
+		testCaddyLog(t, regexp.MustCompile(`\thealth_.*\n`).ReplaceAllString(readCaddyRecipe(), ""), "", http.StatusBadGateway)
+	})
+	t.Run("after failed checks", func(t *testing.T) {
+		testCaddyLog(t, readCaddyRecipe(), "health_checker", http.StatusServiceUnavailable)
+	})
+}
+
+// testCaddyLog sends a login to a stopped host once the log has readyText three times.
+func testCaddyLog(t *testing.T, recipe, readyText string, expectedStatus int) {
 	program, logPath := publishtest.RequireProgram(t, "caddy"), filepath.Join(t.TempDir(), "log")
 	p := startPool(t)
 	stopped := &host{address: p.reserveAddress()}
-	configuration := regexp.MustCompile(`\tlog.*\{\n`).ReplaceAllString(readCaddyRecipe(), "${0}output file "+logPath+"\n")
+	// An error that handle_errors has passed on is logged only at the level DEBUG.
+	configuration := regexp.MustCompile(`\tlog.*\{\n`).ReplaceAllString(recipe, "${0}level DEBUG\noutput file "+logPath+"\n")
 	p.startProxy(program, configuration, stopped, stopped)
 	dialer := ws.Dialer{TLSConfig: testutil.Must(p.Config.LoadViewerTLS()), Protocols: protocol.EncodeUpgradeFrame([]byte("login token"))}
 	dialer.TLSConfig.NextProtos = nil
-	// The status depends on whether the host has already failed its check.
+	testutil.WaitUntil(t, testTimeout, "the log has "+readyText, func() bool {
+		// Caddy logs a failed check before it marks the host, and checks both hosts in each round.
+		return strings.Count(string(testutil.Must(os.ReadFile(logPath))), readyText) > 2
+	})
 	_, _, _, err := dialer.Dial(t.Context(), "wss://"+p.Config.GatewayPool.Address+protocol.ConnectPath)
-	if !errors.Is(err, ws.StatusError(http.StatusBadGateway)) && !errors.Is(err, ws.StatusError(http.StatusServiceUnavailable)) {
-		t.Fatalf("Dial returned %v, expected status 502 or 503", err)
+	if !errors.Is(err, ws.StatusError(expectedStatus)) {
+		t.Fatalf("Dial returned %v, expected status %d", err, expectedStatus)
 	}
 	var log string
 	testutil.WaitUntil(t, testTimeout, "the access log and the error log have the request", func() bool {
@@ -175,8 +190,9 @@ func deferPortChoice(_, _ string, socket syscall.RawConn) (err error) {
 	return errors.Join(err, controlErr)
 }
 
+// The test is not parallel: its TLS handshakes would delay, by seconds, the goroutines that answer
+// the health checks of other tests in this process.
 func TestIdleFloodBehindNginxFailsNoLogin(t *testing.T) {
-	t.Parallel()
 	const floodCount, loginCount = 2000, 40
 	p := startPool(t)
 	h := p.startHost(p.reserveAddress(), 1)
