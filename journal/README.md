@@ -318,3 +318,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K168: A change of the settings could answer `conflict` after its own effect](K168-settings-conflict-after-effect.md)
 - [K169: after an abandoned restore, running gateways ignored all settings](K169-abandoned-restore-froze-gateway-settings.md)
 - [K170: a viewer did not find an uploader that had started just before it](K170-stale-first-announcement.md)
+- [K174: some overload scenarios miss their speed goals](K174-overload-latency-goals.md)
+- [K175: Caddy's check passed on a gateway that is not ready](K175-caddy-checks-with-get.md)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"encoding/json"
 	"net/http"
 
@@ -99,7 +100,9 @@ func (s *Server) serveLedgerRequest(writer http.ResponseWriter, request *http.Re
 	}
 	shard, refusal := wire.RouteRequest(encoded, verified.Account, s.shardCount)
 	if refusal == nil {
-		refusal = s.router.Call(request.Context(), shard, verified.Account, message, reply)
+		refusal = repeatUnknownCall(request.Context(), reply, func(ctx context.Context) *protocol.Error {
+			return s.router.Call(ctx, shard, verified.Account, message, reply)
+		})
 	}
 	if refusal == nil {
 		httpjson.WriteResponse(writer, reply, nil)
@@ -147,8 +150,8 @@ func (s *Server) serveDirectory(writer http.ResponseWriter, request *http.Reques
 	if metadata == nil {
 		return hub.NewNoMetadataError()
 	}
-	// HEAD is the health check of load balancers. GET still names the other gateways.
-	if request.Method == http.MethodHead && !s.readOwnState().IsReady {
+	// A load balancer checks with HEAD or conn.HealthCheckQuery. Any other GET still names the other gateways.
+	if (request.Method == http.MethodHead || request.URL.RawQuery == conn.HealthCheckQuery) && !s.readOwnState().IsReady {
 		return protocol.Errorf(protocol.CodeUnavailable, "the gateway is not ready; /readyz at its admin address names the cause")
 	}
 	if request.Method == http.MethodHead && request.URL.Query().Has("backlog") && s.connections.IsBacklogged() {

@@ -149,7 +149,9 @@ func TestGatewayWithoutLoginKeysIsNotReady(t *testing.T) {
 		cluster.Login.JWKS = "https://" + unused.Addr().String() + "/keys"
 	})
 	node := f.Cluster.Gateways[0]
-	for address, route := range map[string]string{node.AdminAddress: "GET /readyz", node.Address: "GET /v1/balance"} {
+	for route, address := range map[string]string{
+		"GET /readyz": node.AdminAddress, "GET /v1/balance": node.Address, "HEAD /v1/directory": node.Address, "GET /v1/directory?health": node.Address,
+	} {
 		if status, _, reply := f.callAPI(address, route, f.IssueToken("alice", time.Hour), ""); status != http.StatusServiceUnavailable {
 			t.Errorf("%s = %d %s, expected 503", route, status, reply)
 		}

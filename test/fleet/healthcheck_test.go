@@ -29,6 +29,17 @@ func startEchoHost(t *testing.T, checkStatus int) *host {
 	return &host{address: server.Listener.Addr().String()}
 }
 
+// startUnreadyHost answers like a gateway without login keys, which still serves the directory to viewers.
+func startUnreadyHost(t *testing.T) *host {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method != http.MethodGet || request.RequestURI != protocol.DirectoryPath {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+	}))
+	t.Cleanup(server.Close)
+	return &host{address: server.Listener.Addr().String()}
+}
+
 func TestNginxLeavesAHostThatStopsAfterItsCheck(t *testing.T) {
 	t.Parallel()
 	path, stopping := publishtest.RequireProgram(t, "nginx"), httptest.NewUnstartedServer(nil)
@@ -54,7 +65,7 @@ func (p *pool) requireEchoes() {
 func TestHTTPProxiesAvoidAHungHost(t *testing.T) {
 	t.Parallel()
 	for program, configuration := range map[string]string{"nginx": wrapNginxHTTP(readRecipe("nginx.conf")), "caddy": readCaddyRecipe()} {
-		for _, scenario := range []string{"one hangs", "all fail their checks"} {
+		for _, scenario := range []string{"one hangs", "one is not ready", "all fail their checks"} {
 			t.Run(program+"/"+scenario, func(t *testing.T) {
 				t.Parallel()
 				path := publishtest.RequireProgram(t, program)
@@ -63,6 +74,8 @@ func TestHTTPProxiesAvoidAHungHost(t *testing.T) {
 					hung := testutil.Must(net.Listen("tcp", "127.0.0.1:0"))
 					defer hung.Close()
 					first, second = &host{address: hung.Addr().String()}, startEchoHost(t, http.StatusOK)
+				} else if scenario == "one is not ready" {
+					first, second = startUnreadyHost(t), startEchoHost(t, http.StatusOK)
 				}
 				p := startPool(t)
 				p.startProxy(path, configuration, first, second)

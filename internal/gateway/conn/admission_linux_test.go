@@ -30,7 +30,7 @@ func TestThrottlingDelaysProxiedViewersButNoHealthCheck(t *testing.T) {
 		limited.admitConnection(accepted)
 	}
 	localHeader := testutil.Must((&proxyproto.Header{Version: 2, Command: proxyproto.LOCAL}).Format())
-	for _, header := range []string{"", string(localHeader), "PROXY TCP4 127.0.0.1 127.0.0.1 1 2\r\n"} {
+	for _, header := range []string{"", "GET /v1/directory?health HTTP/1.1\r\n\r\n", string(localHeader), "PROXY TCP4 127.0.0.1 127.0.0.1 1 2\r\n"} {
 		sendRequest(header)
 		testutil.RequireEqual(t, "health checks that count as joins", limited.admission.admittedCount.Load(), 0)
 		(<-served).Close()

@@ -61,12 +61,15 @@ func (l *limitListener) isPrivateViewer(c *acceptedConn) bool {
 	return recordType[0] == tlsHandshakeRecord
 }
 
-// isHealthCheck reports whether a proxy has sent a plain HEAD request, or so far only a PROXY header
+// HealthCheckQuery makes a GET of the directory a health check, for a proxy that cannot send HEAD.
+const HealthCheckQuery = "health"
+
+// isHealthCheck reports whether a proxy has sent a plain health check, or so far only a PROXY header
 // of its own. It follows a readProxyHeader that has named no viewer.
 func (l *limitListener) isHealthCheck(c *acceptedConn) bool {
-	const requestStart = http.MethodHead + " "
-	return c.isFromProxy && !c.mayHaveProxyHeader && peekInput(c.Conn, make([]byte, len(requestStart)), false, func(_ int, input []byte) bool {
-		return string(input) == requestStart || len(input) == 0 && !l.sources.passThroughProxies.contains(c.source)
+	const headStart, getStart = http.MethodHead + " ", http.MethodGet + " " + protocol.DirectoryPath + "?" + HealthCheckQuery + " "
+	return c.isFromProxy && !c.mayHaveProxyHeader && peekInput(c.Conn, make([]byte, len(getStart)), false, func(_ int, input []byte) bool {
+		return bytes.HasPrefix(input, []byte(headStart)) || string(input) == getStart || len(input) == 0 && !l.sources.passThroughProxies.contains(c.source)
 	})
 }
 

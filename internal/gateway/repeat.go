@@ -1,0 +1,32 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+
+	"github.com/novellastream/chunkpay/internal/rpc/router"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// repeatUnknownCall runs call, which fills reply, and runs it once more within the router's timeout
+// if its outcome is unknown, as after a change of leader. Unlike a WebSocket client, an HTTP caller
+// may not repeat requests itself. The outcome stays unknown unless the second reply is also true of the first call.
+func repeatUnknownCall(ctx context.Context, reply protocol.Message, call func(context.Context) *protocol.Error) *protocol.Error {
+	repeatCtx, cancel := context.WithTimeout(ctx, router.DefaultTimeout)
+	defer cancel()
+	failure := call(ctx)
+	if failure == nil || failure.Reason != protocol.CodeUnknown || repeatCtx.Err() != nil {
+		return failure
+	}
+	if call(repeatCtx) != nil || mayOmitEarlierCredit(reply) {
+		return failure
+	}
+	return nil
+}
+
+// mayOmitEarlierCredit reports whether reply has a redemption that an earlier copy may have credited.
+// The ledger keeps no result of a redemption, so its copy credits nothing, or is refused as already_final.
+func mayOmitEarlierCredit(reply protocol.Message) bool {
+	redeemed, isRedeemed := reply.(*protocol.Redeemed)
+	return isRedeemed && slices.ContainsFunc(redeemed.Results, func(result protocol.RedeemResult) bool { return result.CreditedCount == 0 })
+}

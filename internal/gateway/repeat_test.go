@@ -1,0 +1,68 @@
+package gateway
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/sleep"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/rpc/router"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+func TestUnknownCallIsRepeatedOnlyForATrueReply(t *testing.T) {
+	const ok, unknown, overloaded = protocol.CodeOK, protocol.CodeUnknown, protocol.CodeOverloaded
+	buildRedeemed := func(second protocol.RedeemResult) protocol.Message {
+		return &protocol.Redeemed{Results: []protocol.RedeemResult{{CreditedCount: 1}, second}}
+	}
+	for name, testCase := range map[string]struct {
+		// codes has the outcome of each expected call.
+		codes    []protocol.Code
+		callTime time.Duration
+		reply    protocol.Message
+		expected protocol.Code
+	}{
+		"success":             {[]protocol.Code{ok}, 0, buildRedeemed(protocol.RedeemResult{}), ok},
+		"refusal":             {[]protocol.Code{overloaded}, 0, &protocol.Opened{}, overloaded},
+		"change of leader":    {[]protocol.Code{unknown, ok}, 400 * time.Millisecond, &protocol.Opened{}, ok},
+		"refused repeat":      {[]protocol.Code{unknown, overloaded}, 0, &protocol.Opened{}, unknown},
+		"no time to repeat":   {[]protocol.Code{unknown}, router.DefaultTimeout + time.Millisecond, &protocol.Opened{}, unknown},
+		"late repeat":         {[]protocol.Code{unknown, ok}, time.Second, &protocol.Opened{}, unknown},
+		"credited by repeat":  {[]protocol.Code{unknown, ok}, 0, buildRedeemed(protocol.RedeemResult{CreditedCount: 2}), ok},
+		"credited by neither": {[]protocol.Code{unknown, ok}, 0, buildRedeemed(protocol.RedeemResult{}), unknown},
+		"closed by the first": {[]protocol.Code{unknown, ok}, 0, buildRedeemed(protocol.RedeemResult{Code: protocol.CodeAlreadyFinal}), unknown},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			callCount, code := 0, ok
+			if failure := repeatUnknownCall(t.Context(), testCase.reply, func(ctx context.Context) *protocol.Error {
+				if callCount++; sleep.For(ctx, testCase.callTime) != nil {
+					return protocol.NewError(unknown)
+				} else if testCase.codes[callCount-1] != ok {
+					return protocol.NewError(testCase.codes[callCount-1])
+				}
+				return nil
+			}); failure != nil {
+				code = failure.Reason
+			}
+			testutil.RequireEqual(t, name+": code", code, testCase.expected)
+			testutil.RequireEqual(t, name+": call count", callCount, len(testCase.codes))
+		})
+	}
+}
+
+func TestRedemptionSurvivesALeaderThatStallsAfterItsCommit(t *testing.T) {
+	var reply protocol.Redeemed
+	var violation error
+	if failure := repeatUnknownCall(t.Context(), &reply, func(context.Context) *protocol.Error {
+		if reply.Results == nil {
+			reply.Results = []protocol.RedeemResult{{Code: protocol.CodeAlreadyFinal}}
+			return protocol.NewError(protocol.CodeUnknown)
+		}
+		return nil
+	}); failure != nil {
+		violation = failure
+	}
+	testutil.ExpectBug(t, "K23", violation)
+}
