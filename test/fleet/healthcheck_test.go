@@ -70,11 +70,12 @@ func TestHTTPProxiesAvoidAHungHost(t *testing.T) {
 				t.Parallel()
 				path := publishtest.RequireProgram(t, program)
 				first, second := startEchoHost(t, http.StatusServiceUnavailable), startEchoHost(t, http.StatusServiceUnavailable)
-				if scenario == "one hangs" {
+				switch scenario {
+				case "one hangs":
 					hung := testutil.Must(net.Listen("tcp", "127.0.0.1:0"))
 					defer hung.Close()
 					first, second = &host{address: hung.Addr().String()}, startEchoHost(t, http.StatusOK)
-				} else if scenario == "one is not ready" {
+				case "one is not ready":
 					first, second = startUnreadyHost(t), startEchoHost(t, http.StatusOK)
 				}
 				p := startPool(t)
