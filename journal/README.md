@@ -320,3 +320,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K170: a viewer did not find an uploader that had started just before it](K170-stale-first-announcement.md)
 - [K174: some overload scenarios miss their speed goals](K174-overload-latency-goals.md)
 - [K175: Caddy's check passed on a gateway that is not ready](K175-caddy-checks-with-get.md)
+- [K177: Shaka played a stitcher's video through MPD chaining](K177-mpd-chaining.md)
+- [K178: a stitched advert broke a page's premium limit in DASH](K178-stitched-advert-breaks-premium-limit.md)

@@ -35,3 +35,11 @@ export class OriginError extends ChunkpayError {
 
 /** A transient failure of a request for the manifest's root or one of its pages. */
 export class ManifestUnavailableError extends OriginError {}
+
+/** The longest URI in an error message. One with the scheme `data` may have any length. */
+const MAX_URI_LENGTH = 1000;
+
+/** Returns `uri` for an error message, without its query, which may hold a signature. */
+export function describeUri(uri: string): string {
+  return uri.replace(/[?#].*/, "").slice(0, MAX_URI_LENGTH);
+}

@@ -1,7 +1,11 @@
 // Shaka and dash.js play some interstitials without a request that an adapter sees. So those of an unsigned playlist
 // are checked in its text. The players' parsers are lenient in different ways, so the check must not depend on how
 // they read the server's bytes: an MPD is serialized again, and an HLS attribute is checked wherever its name occurs.
-import { parseXml } from "./xml.js";
+import { describeUri } from "./errors.js";
+import { decodeText } from "./manifest.js";
+import { filterMpd, listBackgroundUris, type UriCheck } from "./mpd-subset.js";
+import type { HttpResponse } from "./player.js";
+import { ChunkpayError } from "./types.js";
 
 /** The value is undefined unless it ends where every player ends it. The lookahead also finds a name inside a value. */
 const HLS_URI_PATTERN = /X-(?:ASSET-URI|ASSET-LIST|URI)(?![\w-])(?:(?==(?:"([^"]*)"|([^",]*))(?:,|\s*$))|)/g;
@@ -9,10 +13,28 @@ const HLS_URI_PATTERN = /X-(?:ASSET-URI|ASSET-LIST|URI)(?![\w-])(?:(?==(?:"([^"]
 const MPD_MARKUP_PATTERN = /<[^\s<>]*(?:Event|Patch)/;
 /** The start of a URI whose host no variable, character reference or difference between URL parsers can change. */
 const PLAIN_URI_PATTERN = /^(?:(?:https?:)?\/\/[\w.:[\]-]+|\/?[\w.~%=+-]+)(?:[/?]|$)/i;
-const XML_ESCAPES: Record<string, string> = { "&": "&amp;", "<": "&lt;", ">": "&gt;", '"': "&quot;" };
+/** Like HLS_URI_PATTERN, for the CSS of an overlay. */
+const HLS_BACKGROUND_PATTERN = /X-BACKGROUND(?![\w-])(?:(?==(?:"([^"]*)"|([^",]*))(?:,|\s*$))|)/g;
+/** The tags that may have the attribute `URI`: an adapter sees the request for it, or it names no media. */
+const URI_TAG_PATTERN =
+  /^\s*#EXT-X-(?:MAP|PART|PRELOAD-HINT|MEDIA|(?:I-FRAME|IMAGE)-STREAM-INF|(?:SESSION-)?KEY|SESSION-DATA|RENDITION-REPORT):/;
 
-/** Returns whether all of `uris` are on a listed host. */
-type UriCheck = (uris: string[]) => boolean;
+/** Returns the response that a player gets for an unsigned playlist, and reports what that lacks. */
+export function filterResponse(
+  response: HttpResponse,
+  advertHosts: string[],
+  reportError: (error: ChunkpayError) => void,
+): HttpResponse {
+  const receivedText = decodeText(response.data);
+  const { text, removedUris } = removeUnlistedInterstitials(receivedText, response.url, advertHosts);
+  const reportUnlisted = (message: string) => reportError(new ChunkpayError("not_listed", message));
+  if (text === undefined) reportUnlisted(`${describeUri(response.url)} is neither HLS nor well-formed XML in UTF-8`);
+  for (const uri of new Set(removedUris))
+    reportUnlisted(`the interstitial or property ${describeUri(uri)} is on none of advertHosts`);
+  // A player may decode invalid UTF-8 to other characters than those that were checked.
+  if (text === receivedText && !text.includes("\uFFFD")) return response;
+  return { ...response, data: new TextEncoder().encode(text ?? "").buffer };
+}
 
 /**
  * Returns `text` without the HLS date ranges and the DASH event streams that name a URI on none of `advertHosts`, and
@@ -43,38 +65,12 @@ function filterHls(text: string, checkUris: UriCheck): string | undefined {
   if (MPD_MARKUP_PATTERN.test(text)) return undefined;
   return text.replace(/[^\r\n]+/g, (line) => {
     const uris: string[] = [];
-    if (line.includes("DATERANGE"))
+    if (/^\s*#.*[:,]\s*URI=/.test(line) && !URI_TAG_PATTERN.test(line)) return "";
+    if (line.includes("DATERANGE")) {
       for (let match; (match = HLS_URI_PATTERN.exec(line));) uris.push(match[1] ?? match[2] ?? `<${match[0]}>`);
+      for (let match; (match = HLS_BACKGROUND_PATTERN.exec(line));)
+        uris.push(...listBackgroundUris(match[1] ?? match[2] ?? `<${match[0]}>`));
+    }
     return checkUris(uris) ? line : "";
   });
-}
-
-function filterMpd(text: string, checkUris: UriCheck): string | undefined {
-  const root = parseXml(text);
-  if (root.children.length === 0 || root.ownerDocument.getElementsByTagName("parsererror").length > 0) return undefined;
-  const elements = Array.from(root.children, (element) => serializeElement(element, checkUris));
-  return `<?xml version="1.0" encoding="UTF-8"?>\n${elements.join("")}`;
-}
-
-/** Writes only elements, attributes and escaped text, which all parsers read alike. */
-function serializeElement(element: Element, checkUris: UriCheck): string {
-  // A patch could change the URI of an event that has been checked.
-  if (element.localName === "PatchLocation") return "";
-  if (/^Event(Stream)?$/.test(element.localName) && !checkUris(listUris(element))) return "";
-  const escapeText = (text: string) => text.replace(/[&<>"]/g, (character) => XML_ESCAPES[character] ?? "");
-  // Shaka skips the characters before the first ASCII letter of a name.
-  const attributes = Array.from(element.attributes)
-    .filter(({ name }) => /^[a-z]/i.test(name))
-    .map(({ name, value }) => ` ${name}="${escapeText(value)}"`);
-  const content = Array.from(element.childNodes, (node) =>
-    node instanceof Element ? serializeElement(node, checkUris) : node instanceof Text ? escapeText(node.data) : "",
-  ).join("");
-  return `<${element.tagName}${attributes.join("")}${content ? `>${content}</${element.tagName}>` : "/>"}`;
-}
-
-function listUris(element: Element): string[] {
-  const uris = Array.from(element.attributes)
-    .filter(({ localName }) => /^ur[il]$/i.test(localName))
-    .map(({ value }) => value);
-  return uris.concat(...Array.from(element.children, listUris));
 }

@@ -5,8 +5,8 @@ import type { PeerCache } from "./cache.js";
 import { Cdn } from "./cdn.js";
 import type { Bytes } from "./crypto.js";
 import { EntitlementHolder, EXPIRY_MARGIN_MS } from "./entitlement.js";
-import { convertError, ManifestUnavailableError, OriginError } from "./errors.js";
-import { removeUnlistedInterstitials } from "./interstitials.js";
+import { convertError, describeUri, ManifestUnavailableError, OriginError } from "./errors.js";
+import { filterResponse } from "./interstitials.js";
 import { listSuffixes, TitleLocations } from "./locations.js";
 import { decodeText, getDirectory, Manifest, ROOT_PATH, verifyFile } from "./manifest.js";
 import { OriginMeter } from "./meter.js";
@@ -19,7 +19,7 @@ import {
   type PlayerResponse,
 } from "./player.js";
 import { checkRewrittenRange } from "./ranges.js";
-import { findPremiumBitrate } from "./renditions.js";
+import { findPremiumBitrate, findStitchedPremiumBitrate } from "./renditions.js";
 import { type Chunks, SegmentAssembler, type SendRequest } from "./segment.js";
 import { Timeline } from "./timeline.js";
 import { ChunkpayError, type Options } from "./types.js";
@@ -30,8 +30,6 @@ const MANIFEST_OUTAGE_RETRY_DELAY_MS = 1000;
 const REFRESH_TIMEOUT_MS = 5000;
 /** Matches a line of an HLS playlist that is a relative path. */
 const RELATIVE_URI_PATTERN = /^[^#\s/<][^:?\n]*(\?|$)/m;
-/** The longest URI in an error message. One with the scheme `data` may have any length. */
-const MAX_URI_LENGTH = 1000;
 /** The status that a player gets for each code. Players retry after 502, which every other code becomes. */
 const STATUSES_BY_CODE: Partial<Record<string, number>> = { not_listed: 404 };
 
@@ -109,7 +107,7 @@ export class TitleLoader {
         for (const base of manifest.baseUrls) this.#locations.addBase(new URL(base, this.cdn.titleUrl));
         this.#manifest = manifest;
         if (previous) this.#host.handleManifestChange();
-        this.#findPremiumBitrate(manifest);
+        await this.#findPremiumBitrate(manifest).catch((error: unknown) => this.#host.reportError(error));
         return manifest;
       },
       (error: unknown) => {
@@ -221,27 +219,11 @@ export class TitleLoader {
     });
     if (!this.#hasPlaylist) {
       this.#topPlaylist = { url, response: { ...response, data: response.data.slice(0) } };
-      this.#findPremiumBitrate(manifest);
+      await this.#retryDuringOutage(request, () => this.#findPremiumBitrate(manifest));
+      this.#hasPlaylist = true;
     }
-    this.#hasPlaylist = true;
     const advertHosts = this.#options.rewrittenPlaylists?.advertHosts;
-    return advertHosts ? this.#removeUnlistedInterstitials(response, advertHosts) : response;
-  }
-
-  #removeUnlistedInterstitials(response: HttpResponse, advertHosts: string[]): HttpResponse {
-    const receivedText = decodeText(response.data);
-    const { text, removedUris } = removeUnlistedInterstitials(receivedText, response.url, advertHosts);
-    if (text === undefined) {
-      const name = response.url.replace(/\?.*/, "").slice(0, MAX_URI_LENGTH);
-      this.#host.reportError(new ChunkpayError("not_listed", `${name} is neither HLS nor well-formed XML in UTF-8`));
-    }
-    for (const uri of new Set(removedUris)) {
-      const message = `the interstitial ${uri.replace(/\?.*/, "").slice(0, MAX_URI_LENGTH)} is on none of advertHosts`;
-      this.#host.reportError(new ChunkpayError("not_listed", message));
-    }
-    // A player may decode invalid UTF-8 to other characters than those that were checked.
-    if (text === receivedText && !text.includes("\uFFFD")) return response;
-    return { ...response, data: new TextEncoder().encode(text ?? "").buffer };
+    return advertHosts ? filterResponse(response, advertHosts, (error) => this.#host.reportError(error)) : response;
   }
 
   async #verifyPlaylist(request: PlayerRequest, response: HttpResponse): Promise<void> {
@@ -279,24 +261,25 @@ export class TitleLoader {
       throw new ChunkpayError("integrity", `${path} was loaded from the directory "${directory}" of another rendition`);
   }
 
-  #findPremiumBitrate(manifest: Manifest): void {
+  async #findPremiumBitrate(manifest: Manifest): Promise<void> {
     if (!this.#topPlaylist || (!manifest.hasPremiumTrack && this.premiumBitsPerSecond === Infinity)) return;
     const { url, response } = this.#topPlaylist;
     const isPremiumRepresentation = (name: string) =>
       this.#locations.listPaths(url).some((path) => manifest.isPremiumTrack(`${path}#${name}`));
     const isPremiumPlaylist = (uri: string) => this.isPremiumPlaylist(new URL(uri, response.url).href);
-    this.premiumBitsPerSecond = findPremiumBitrate(
-      decodeText(response.data),
-      isPremiumPlaylist,
-      isPremiumRepresentation,
-    );
+    const isPremiumFile = (url: URL) => manifest.hasPremiumFile(this.#locations.listPaths(url));
+    const text = decodeText(response.data);
+    this.premiumBitsPerSecond =
+      this.#options.rewrittenPlaylists && /^\s*</.test(text)
+        ? await findStitchedPremiumBitrate(text, response.url, isPremiumFile)
+        : findPremiumBitrate(text, isPremiumPlaylist, isPremiumRepresentation);
     this.#host.handleRenditionChange();
   }
 
   async #loadSegment(request: PlayerRequest): Promise<HttpResponse> {
     const url = new URL(request.url);
     const paths = this.#locations.listPaths(url);
-    const isPremium = await this.#needsEntitlement(paths);
+    const isPremium = await (this.entitlement.current && this.#manifest?.hasPremiumFile(paths).catch(() => false));
     const sendNow: SendRequest = (headers) => {
       const sending = this.#send(request, isPremium, headers);
       return paths.length > 0 ? this.meter.measure(sending) : sending;
@@ -349,13 +332,6 @@ export class TitleLoader {
     return checkRewrittenRange(await this.loadManifest(), chunks[0], request, response);
   }
 
-  async #needsEntitlement(paths: string[]): Promise<boolean> {
-    const manifest = this.#manifest;
-    if (!manifest || !this.entitlement.current) return false;
-    const answers = await Promise.all(paths.map((path) => manifest.isPremiumFile(path).catch(() => false)));
-    return answers.includes(true);
-  }
-
   /** Returns the chunks of `range` in the first of `paths` that the manifest lists. */
   async #findChunks(paths: string[], range: ByteRange): Promise<Chunks | undefined> {
     const manifest = await this.loadManifest();
@@ -392,7 +368,7 @@ export class TitleLoader {
   }
 
   #createUnlistedError({ href }: URL, range?: string): ChunkpayError {
-    const name = `${href.replace(/[?#].*/, "").slice(0, MAX_URI_LENGTH)}${range ? ` with ${range}` : ""}`;
+    const name = `${describeUri(href)}${range ? ` with ${range}` : ""}`;
     return new ChunkpayError("not_listed", `${name} is not listed in the manifest of title ${this.#options.title}`);
   }
 }

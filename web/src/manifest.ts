@@ -121,6 +121,11 @@ export class Manifest {
     return this.tracks.some(({ name, kind }) => kind !== "auxiliary" && getDirectory(name) === directory);
   }
 
+  /** Whether any of `paths` is a premium file. */
+  async hasPremiumFile(paths: string[]): Promise<boolean> {
+    return (await Promise.all(paths.map((path) => this.isPremiumFile(path)))).includes(true);
+  }
+
   /** Whether any byte of the file `path` is in a premium track. */
   async isPremiumFile(path: string): Promise<boolean> {
     for (const page of this.#findPages(path, { start: 0, end: Infinity })) {

@@ -1,3 +1,5 @@
+import { parseXml } from "./xml.js";
+
 /**
  * Returns the bit rate from which the video renditions of a multivariant playlist or an MPD are premium, or
  * Infinity. It reads no more of either format than that.
@@ -25,13 +27,67 @@ export function findPremiumBitrate(
   } else {
     const mpd = new DOMParser().parseFromString(text, "application/xml");
     const periods: (Element | null)[] = Array.from(mpd.querySelectorAll("Period"));
-    for (const element of Array.from(mpd.querySelectorAll("Representation"))) {
-      const isVideo = [element, element.parentElement].some((node) =>
-        node?.getAttribute("mimeType")?.startsWith("video"),
-      );
+    for (const element of listVideoRepresentations(mpd)) {
       const names = [element.id, `${element.id} period=${periods.indexOf(element.closest("Period")) + 1}`];
-      if (isVideo && names.some(isPremiumRepresentation)) bitrates.push(Number(element.getAttribute("bandwidth")));
+      if (names.some(isPremiumRepresentation)) bitrates.push(Number(element.getAttribute("bandwidth")));
     }
   }
   return Math.min(...bitrates);
+}
+
+/**
+ * Like {@link findPremiumBitrate}, for an unsigned MPD at `url`. Its adverts reuse the title's IDs and renumber its
+ * periods, so a Representation is judged by the file of its first segment.
+ */
+export async function findStitchedPremiumBitrate(
+  text: string,
+  url: string,
+  isPremiumFile: (url: URL) => Promise<boolean>,
+): Promise<number> {
+  const bitrates = listVideoRepresentations(parseXml(text)).map(async (element) => {
+    let segmentUrl: URL;
+    try {
+      segmentUrl = resolveFirstSegment(element, url);
+    } catch {
+      return Infinity; // No player can load it either.
+    }
+    return (await isPremiumFile(segmentUrl)) ? Number(element.getAttribute("bandwidth")) : Infinity;
+  });
+  return Math.min(...(await Promise.all(bitrates)));
+}
+
+function listVideoRepresentations(root: ParentNode): Element[] {
+  return Array.from(root.querySelectorAll("Representation")).filter((element) =>
+    [element, element.parentElement].some((node) => node?.getAttribute("mimeType")?.startsWith("video")),
+  );
+}
+
+function resolveFirstSegment(representation: Element, mpdUrl: string): URL {
+  /** The Representation and its ancestors, the innermost first. */
+  const levels: Element[] = [];
+  for (let level: Element | null = representation; level; level = level.parentElement) levels.push(level);
+  const findChildren = (name: string) =>
+    levels.map(({ children }) => Array.from(children).find(({ localName }) => localName === name));
+  const base = findChildren("BaseURL").reduceRight(
+    (outer, element) => new URL(element?.textContent.trim() ?? "", outer),
+    new URL(mpdUrl),
+  );
+  const findInherited = (name: string, read: (element: Element) => string | null | undefined) =>
+    findChildren(name)
+      .map((element) => element && read(element))
+      .find(Boolean);
+  const values: Record<string, string | null | undefined> = {
+    "": "$",
+    RepresentationID: representation.id,
+    Bandwidth: representation.getAttribute("bandwidth"),
+    Number: findInherited("SegmentTemplate", (element) => element.getAttribute("startNumber")) ?? "1",
+    Time: findInherited("SegmentTemplate", (element) => element.querySelector("S")?.getAttribute("t")) ?? "0",
+  };
+  const uri =
+    findInherited("SegmentList", (element) => element.querySelector("SegmentURL")?.getAttribute("media")) ??
+    findInherited("SegmentTemplate", (element) => element.getAttribute("media"))?.replace(
+      /\$(\w*)(?:%(\d{0,2})d)?\$/g,
+      (_, name: string, width = "0") => (values[name] ?? "").padStart(Number(width), "0"),
+    );
+  return new URL(uri ?? "", base);
 }

@@ -121,6 +121,33 @@ describe("a page's entitlement", { skip: findSkipReason("chrome"), concurrency: 
     });
   }
 
+  for (const [name, advertIds, premium] of [
+    ["reuses the title's IDs", [0, 1, 2], "main.mpd#2"],
+    ["renumbers the title's period", [0], "main.mpd#2 period=1"],
+  ]) {
+    test(`limits only the premium rendition of a stitched MPD whose advert ${name}`, async (t) => {
+      const options = { rewrittenPlaylists: { advertHosts: ["ads.invalid"] } };
+      const title = `stitched-${advertIds.length}`;
+      await publishTitle(site.cluster, title, {
+        form: "ladder",
+        flags: ["--playlist", "main.mpd", "--premium", premium],
+      });
+      const viewer = await createViewer(t, { player: "dash", title, options });
+      const representations = advertIds.map((id) => `<Representation id="${id}" bandwidth="${id + 1}000"/>`);
+      // dash.js skips a period without a duration, so it requests nothing from this host.
+      const period = `<Period id="advert" duration="PT0S"><BaseURL>http://ads.invalid/</BaseURL>
+        <AdaptationSet mimeType="video/mp4">${representations.join("")}</AdaptationSet></Period>`;
+      const { intercept } = viewer.cdn;
+      viewer.cdn.intercept = (request) =>
+        request.path.endsWith(".mpd")
+          ? { alter: (data) => `${data}`.replace("<Period", `${period}$&`) }
+          : intercept(request);
+      await (await viewer.open(browser)).waitUntil("it plays", ({ videoHeight }) => videoHeight);
+      const readLimit = () => window.player.getSettings().streaming.abr.maxBitrate.video;
+      assert.equal(await viewer.page.evaluate(readLimit), 3999.999);
+    });
+  }
+
   test("goes with the probe of video.js for a SegmentBase", async (t) => {
     await publishTitle(site.cluster, "indexed", { form: "indexed", flags: ["--premium", "main.mpd#0"] });
     const viewer = await createViewer(t, { player: "videojs", format: "dash", title: "indexed" });

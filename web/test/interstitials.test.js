@@ -16,6 +16,8 @@ test("a date range on a listed host is kept", () => {
     'X-ASSET-URI="adverts/a.m3u8"',
     'X-ASSET-URI="../a.m3u8"',
     "SCTE35-OUT=0xFC",
+    'X-ASSET-URI="a.png",X-BACKGROUND="rgb(0, 0, 0)"',
+    `X-ASSET-URI="a.png",X-BACKGROUND="center / contain url('https://ads.invalid/b.png')"`,
   ])
     assert.ok(isKept(attributes), attributes);
 });
@@ -28,6 +30,14 @@ test("a date range is removed if any player may read another host in it", () => 
     'X-A=X-URI="/a,X-ASSET-URI=https://other.invalid/a.mp4,"',
     'X-ASSET-URI="data://ads.invalid/,video"',
     'X-ASSET-URI="/{$host}/a.mp4"',
+    `X-ASSET-URI="a.png",X-BACKGROUND="url('https://other.invalid/b.png')"`,
+    'X-ASSET-URI="a.png",X-BACKGROUND="{$image}"',
   ])
     assert.ok(!isKept(attributes), attributes);
+});
+
+test("only a known tag keeps the attribute URI", () => {
+  const kept = '#EXTM3U\n#EXT-X-MAP:URI="init.mp4"\n#EXT-X-CUE-OUT:DURATION=4\n';
+  const text = `${kept}#EXT-X-NEXT:ID=1,URI="https://other.invalid/a.mp4"`;
+  assert.equal(removeUnlistedInterstitials(text, "https://cdn.invalid/", []).text, kept);
 });

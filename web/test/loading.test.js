@@ -241,6 +241,40 @@ describe("a page's loading", { skip: findSkipReason("chrome"), concurrency: 4 },
       );
   });
 
+  test("a stitched MPD keeps no URL that a player could load by itself from an unlisted host", async (t) => {
+    const viewer = await createViewer(t, { options: { rewrittenPlaylists: { advertHosts: ["ads.invalid"] } } });
+    await (await viewer.open(browser)).waitForPosition(0.1);
+    const filterMpd = async (text, url) => {
+      const send = async () => ({ status: 200, url, data: new TextEncoder().encode(text).buffer });
+      const { signal } = new AbortController();
+      const { data } = await window.chunkpay.load({ kind: "playlist", url, headers: {}, signal, send });
+      return new TextDecoder().decode(data).replace(/^<\?xml.*\n/, "");
+    };
+    const chaining = 'SupplementalProperty schemeIdUri="urn:mpeg:dash:chaining:2016"';
+    const formatOverlay = (background) =>
+      `<EventStream><Event><OverlayEvent uri="//ads.invalid/a.png">${background}</OverlayEvent></Event></EventStream>`;
+    for (const [content, expected = content] of [
+      [`<${chaining} value="https://ads.invalid/a.mpd"/>`],
+      ['<EssentialProperty schemeIdUri="http://dashif.org/thumbnail_tile" value="10x1"/>'],
+      [
+        '<EssentialProperty schemeIdUri="urn:mpeg:dash:urlparam:2014"><UrlQueryInfo queryString="a=/"/></EssentialProperty>',
+      ],
+      [formatOverlay("<Background>red</Background>")],
+      [`<${chaining} value="https://other.invalid/a.mp4"/>`, `<${chaining}/>`],
+      [`<${chaining} value="/a.mp4"/>`, `<${chaining}/>`],
+      [
+        '<EssentialProperty schemeIdUri="a" b="data:,"><c/></EssentialProperty>',
+        '<EssentialProperty schemeIdUri="a"/>',
+      ],
+      ["<Label/><NextVideo>https://other.invalid/a.mp4</NextVideo>", "<Label/>"],
+      [`<Label/>${formatOverlay("<Background>url(//other.invalid/b.png)</Background>")}`, "<Label/>"],
+    ])
+      assert.equal(
+        await viewer.page.evaluate(filterMpd, `<MPD>${content}</MPD>`, viewer.config.url),
+        `<MPD>${expected}</MPD>`,
+      );
+  });
+
   test("expected failure, K19: a page does not leave a hung address of its only gateway name", async (t) => {
     // Chromium resolves localhost to ::1 and 127.0.0.1, in this order.
     const proxy = await GatewayProxy.start(site.cluster);
