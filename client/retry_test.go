@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 )
 
 // TestLoadOfFailingDialsIsBounded counts the packets that each kind of failure costs on Linux.
@@ -62,13 +64,19 @@ func TestLoadOfFailingDialsIsBounded(t *testing.T) {
 				advanceTime(duration)
 				// The delays are random, so their mean has a tolerance of more than 5 standard deviations.
 				limit := int64(clientCount*duration/retryPacketInterval) * 105 / 100
+				checkPacketCount := func(minimum int64) error {
+					if packetCount := totalPacketCount.Load(); packetCount > limit || packetCount < minimum {
+						return fmt.Errorf("packet count is %d, expected %d to %d", packetCount, minimum, limit)
+					}
+					return nil
+				}
 				minimum := limit / 4
 				if name == "dropped SYN" {
-					minimum = minimum * unacceptedDialPackets / delayedDialPackets // The client cannot tell it from a late answer.
+					// The client cannot tell it from a late answer, and so waits for that one's packets.
+					testutil.ExpectBug(t, "K172", checkPacketCount(minimum))
+					minimum = minimum * unacceptedDialPackets / delayedDialPackets
 				}
-				if packetCount := totalPacketCount.Load(); packetCount > limit || packetCount < minimum {
-					t.Errorf("packet count is %d, expected %d to %d", packetCount, minimum, limit)
-				}
+				testutil.RequireNoError(t, checkPacketCount(minimum))
 			})
 		})
 	}

@@ -14,3 +14,6 @@ Found by a tester (a model), against the unchanged `watch`.
 The playback test of alternate audio reads 23 s ahead, and now states that with `SetPlayhead`.
 
 A test of this fix found K148.
+
+**A regression of this fix.** Without a playhead, a read of audio never asked an uploader whose requests for video would take longer than its 1.5 s, and came from the origin. The test that showed this had been given a playhead.
+Such a read is now requested beyond the pipeline, since an uploader serves the earliest deadline first. `TestAudioWithoutAPlayheadUsesTheVideosPair` failed in 2 of its 4 cases without that.

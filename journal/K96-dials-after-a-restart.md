@@ -26,4 +26,4 @@ A TCP handshake that takes more than 7 s is now reset.
 ## Tests
 
 `TestShortCongestionAfterARestart` runs in CI, and `TestAudienceReturnsAfterEveryGatewayIsKilled` has a queue of 2 s. `TestDialsAfterALostLinkAllowForLateAnswers` and a new case of `TestLoadOfFailingDialsIsBounded` cover the back-off.
-That test's lower bound for dropped SYNs fell by the same 3 to 8, and its upper bound is unchanged.
+That test now misses its lower bound for dropped SYNs, which is [K172](K172-dropped-syns.md).

@@ -318,6 +318,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K168: A change of the settings could answer `conflict` after its own effect](K168-settings-conflict-after-effect.md)
 - [K169: after an abandoned restore, running gateways ignored all settings](K169-abandoned-restore-froze-gateway-settings.md)
 - [K170: a viewer did not find an uploader that had started just before it](K170-stale-first-announcement.md)
+- [K171: an uploader that is short of processor time misses two speed goals](K171-upload-rate-under-pauses.md)
+- [K172: a client whose SYNs are dropped retries less often than the network allows](K172-dropped-syns.md)
 - [K174: some overload scenarios miss their speed goals](K174-overload-latency-goals.md)
 - [K175: Caddy's check passed on a gateway that is not ready](K175-caddy-checks-with-get.md)
 - [K177: Shaka played a stitcher's video through MPD chaining](K177-mpd-chaining.md)

@@ -35,7 +35,7 @@ func TestDownloaderFindsAnUploaderThatHasJustReadTheTitle(t *testing.T) {
 		t.Run(startDelay.String(), func(t *testing.T) {
 			runSwarm(t, func(t *testing.T, s *swarm) {
 				const chunkDuration = 2 * time.Second
-				title := buildDubbedTitle(t, chunkDuration)
+				title := buildDubbedTitle(t, chunkDuration, 0)
 				uploader := s.startViewerOf(title, "uploader", Config{Settings: Settings{UploadBitsPerSecond: fastUpload}})
 				time.Sleep(time.Second)
 				for index := range title.Tracks()[0].ChunkCount {

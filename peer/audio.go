@@ -39,6 +39,19 @@ func (s *scheduler) requestAudioLocked(id manifest.ChunkID, now time.Time) bool 
 	if slack < 0 || !slices.ContainsFunc(s.downloader.sources, mayHold) {
 		return false
 	}
-	s.downloader.requestChunkLocked(chunk, slack+grace/2, now, mayHold)
+	if timeout := slack + grace/2; !s.downloader.requestChunkLocked(chunk, timeout, now, mayHold) && !s.env.window.hasPlayhead(now) {
+		s.downloader.requestBeyondPipelineLocked(chunk, timeout, now, mayHold)
+	}
 	return true
+}
+
+// requestBeyondPipelineLocked asks a source that satisfies holds for chunk, although its requests for
+// video would take longer than timeout. An uploader serves the earliest deadline first, or answers Busy.
+func (d *downloader) requestBeyondPipelineLocked(chunk *manifest.Chunk, timeout time.Duration, now time.Time, holds func(*source) bool) {
+	for _, source := range d.sources {
+		if holds(source) && source.tradedCount > 0 && source.canAddRequestLocked(chunk.Size, now) && d.canSpendLocked(source.price) {
+			source.requestLocked(chunk, timeout, now)
+			return
+		}
+	}
 }

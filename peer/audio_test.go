@@ -13,11 +13,14 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/viewer/peerwire"
 	"github.com/novellastream/chunkpay/manifest"
+	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
+	"github.com/novellastream/chunkpay/test/fakeservice"
 )
 
-// buildDubbedTitle returns a title whose track 0 is video and track 1 audio, in 120 small chunks.
-func buildDubbedTitle(t *testing.T, chunkDuration time.Duration) *manifest.Title {
+// buildDubbedTitle returns a title whose track 0 is video and track 1 audio, in 120 chunks.
+// A chunk holds its path, and a video chunk is padded to videoSize.
+func buildDubbedTitle(t *testing.T, chunkDuration time.Duration, videoSize int) *manifest.Title {
 	files, key := fstest.MapFS{}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	writeFile := func(path string, data []byte) error {
 		files[path] = &fstest.MapFile{Data: data}
@@ -28,9 +31,13 @@ func buildDubbedTitle(t *testing.T, chunkDuration time.Duration) *manifest.Title
 		testutil.RequireNoError(t, builder.StartTrack(kind.String(), kind, false))
 		for index := range time.Duration(120) {
 			path := fmt.Sprint(kind, int(index))
-			_ = writeFile(path, []byte(path))
+			data := []byte(path)
+			if kind == manifest.Video {
+				data = append(data, make([]byte, max(videoSize-len(data), 0))...)
+			}
+			_ = writeFile(path, data)
 			testutil.RequireNoError(t, builder.AddChunk(manifest.Chunk{
-				Hash: sha256.Sum256([]byte(path)), Path: path, Size: len(path), FileSize: int64(len(path)), Start: index * chunkDuration, Duration: chunkDuration,
+				Hash: sha256.Sum256(data), Path: path, Size: len(data), FileSize: int64(len(data)), Start: index * chunkDuration, Duration: chunkDuration,
 			}))
 		}
 	}
@@ -63,7 +70,7 @@ func TestAudioReadAfterASeekDoesNotWaitForASilentUploader(t *testing.T) {
 	for name, hasPlayhead := range map[string]bool{"with a playhead": true, "without one": false} {
 		t.Run(name, func(t *testing.T) {
 			runSwarm(t, func(t *testing.T, s *swarm) {
-				title := buildDubbedTitle(t, time.Second)
+				title := buildDubbedTitle(t, time.Second, 0)
 				// The uploader holds no audio, and never says so.
 				config := s.rewriteMessages(peerwire.TypeNotHeld, func(protocol.RawMessage) []byte { return nil })
 				config.Settings.UploadBitsPerSecond = fastUpload
@@ -79,6 +86,40 @@ func TestAudioReadAfterASeekDoesNotWaitForASilentUploader(t *testing.T) {
 					downloader.SetPlayhead(100 * time.Second)
 				}
 				downloader.readChunk(1, 100)
+			})
+		})
+	}
+}
+
+// The uploader starts at initialRate, so the requests for video fill the pipeline for seconds.
+func TestAudioWithoutAPlayheadUsesTheVideosPair(t *testing.T) {
+	for _, videoCount := range []int64{1, 2, 4, 8} {
+		t.Run(fmt.Sprintf("after %d video chunks", videoCount), func(t *testing.T) {
+			runSwarm(t, func(t *testing.T, s *swarm) {
+				const dueIndex, heldIndex, missingIndex = 1, 94, 95
+				title := buildDubbedTitle(t, 250*time.Millisecond, manifest.ChunkSize)
+				uploader := s.startViewerOf(title, "uploader", Config{Settings: Settings{OriginOnly: true}})
+				for index := range uint32(heldCount) {
+					uploader.readChunk(0, index)
+				}
+				uploader.readChunk(1, dueIndex)
+				uploader.readChunk(1, heldIndex)
+				uploader.setUploadCap(fastUpload)
+				time.Sleep(tickInterval)
+				downloader := s.startViewerOf(title, "downloader", Config{})
+				downloader.readChunk(0, 0)
+				for start := time.Now(); downloader.countPeerChunks() < videoCount; time.Sleep(10 * time.Millisecond) {
+					if time.Since(start) > waitTimeout {
+						t.Fatalf("%d chunks came from the uploader in %v, expected %d", downloader.countPeerChunks(), waitTimeout, videoCount)
+					}
+				}
+				testutil.RequireEqual(t, "source of held audio", downloader.readChunk(1, heldIndex), SourcePeer)
+				testutil.RequireEqual(t, "source of due audio", downloader.readChunk(1, dueIndex), SourceOrigin)
+				testutil.RequireEqual(t, "source of missing audio", downloader.readChunk(1, missingIndex), SourceOrigin)
+				downloader.closePeer()
+				uploader.closePeer()
+				tokenCount := payword.CountTokens(downloader.Statistics().PeerBytes)
+				testutil.RequireEqual(t, "earnings", s.readBalance("uploader").Cash, tokenCount*(fakeservice.Price-fakeservice.Fee))
 			})
 		})
 	}

@@ -96,7 +96,12 @@ func (s *source) canRequestLocked(size int, now time.Time) bool {
 	if s.delay > slowDelay {
 		depth = min(depth, 2)
 	}
-	if s.state != pairActive || len(s.requests) >= depth || now.Before(s.backoffUntil) {
+	return len(s.requests) < depth && s.canAddRequestLocked(size, now)
+}
+
+// canAddRequestLocked is canRequestLocked up to the protocol's limit on outstanding requests.
+func (s *source) canAddRequestLocked(size int, now time.Time) bool {
+	if s.state != pairActive || len(s.requests) >= maxPipelineDepth || now.Before(s.backoffUntil) {
 		return false
 	}
 	for _, outstanding := range s.requests {

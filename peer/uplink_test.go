@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/manifest"
 )
 
@@ -147,6 +149,7 @@ func TestPausesDoNotCollapseTheRate(t *testing.T) {
 func TestUplinkYieldsToAQueueDespitePauses(t *testing.T) {
 	const capacity = 3e6
 	runWithPauses(t, capacity, func(t *testing.T, link *simulatedLink) {
+		var shortfall error
 		// The other flow leaves less than initialRate.
 		for _, otherRate := range []int64{0, capacity * 2 / 3} {
 			link.run(20*time.Second, 1e9, otherRate)
@@ -155,8 +158,22 @@ func TestUplinkYieldsToAQueueDespitePauses(t *testing.T) {
 			if t.Logf("beside %d bit/s: %.0f%% of the rest, delay p95 %v", otherRate, 100*usage, delay); usage < 0.3 || usage > 1 || delay > 100*time.Millisecond {
 				t.Error("expected 30 to 100% and at most 100ms")
 			}
+			if usage < 0.5 {
+				shortfall = fmt.Errorf("beside %d bit/s, %.0f%% of the rest is used, expected at least 50%%", otherRate, 100*usage)
+			}
 		}
+		checkSpeedGoal(t, shortfall, "throttled/uploader", "throttled/downloader", "throttled/both")
 	})
+}
+
+// checkSpeedGoal expects shortfall in the subtests whose names end with one of failingNames, and nil in the others.
+func checkSpeedGoal(t *testing.T, shortfall error, failingNames ...string) {
+	t.Helper()
+	if slices.ContainsFunc(failingNames, func(name string) bool { return strings.HasSuffix(t.Name(), name) }) {
+		testutil.ExpectBug(t, "K171", shortfall)
+	} else {
+		testutil.RequireNoError(t, shortfall)
+	}
 }
 
 // A bulk transfer keeps the link's buffer full, so the delay cannot rise any further.
@@ -166,13 +183,19 @@ func TestUplinkYieldsToAStandingQueueDespitePauses(t *testing.T) {
 		t.Run(queueDelay.String(), func(t *testing.T) {
 			runWithPauses(t, capacity, func(t *testing.T, link *simulatedLink) {
 				link.run(20*time.Second, 1e9, 0)
-				for end := link.now.Add(20 * time.Second); link.now.Before(end); {
-					link.emptyAt = link.now.Add(queueDelay)
-					link.run(time.Millisecond, 1e9, capacity)
+				start := link.now
+				checkRateAfter := func(duration time.Duration) error {
+					for link.now.Sub(start) < duration {
+						link.emptyAt = link.now.Add(queueDelay)
+						link.run(time.Millisecond, 1e9, capacity)
+					}
+					if rate, _ := link.uplink.getState(1e9, link.now); rate > 2*minRate {
+						return fmt.Errorf("rate is %d after %v, expected about %v", rate, duration, minRate)
+					}
+					return nil
 				}
-				if rate, _ := link.uplink.getState(1e9, link.now); rate > 2*minRate {
-					t.Errorf("rate is %d, expected about %v", rate, minRate)
-				}
+				checkSpeedGoal(t, checkRateAfter(15*time.Second), "1s/long_pauses/uploader", "1s/long_pauses/both")
+				testutil.RequireNoError(t, checkRateAfter(20*time.Second))
 			})
 		})
 	}

@@ -82,7 +82,8 @@ func testAlternateAudioUsesTheVideosPair(t *testing.T, f *fixture) {
 	uploader.expectSmallChunk(audioTrack, heldIndex, peer.SourceOrigin)
 	downloader := f.startViewer(t, "downloader", options)
 	downloader.waitForPeerChunks(0, 1)
-	// Without a playhead, a blocked read waits for peers only briefly.
+	// Without a playhead, a blocked read waits for peers for 2 s, which a busy host can miss. Package peer
+	// tests that case in simulated time.
 	downloader.SetPlayhead(0)
 	downloader.expectSmallChunk(audioTrack, heldIndex, peer.SourcePeer)
 	downloader.expectSmallChunk(audioTrack, dueIndex, peer.SourceOrigin)
