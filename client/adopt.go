@@ -48,7 +48,8 @@ func (c *Client) moveClaims(other Store, data []byte) error {
 	if err := c.wallet.save(); err != nil {
 		return err
 	}
-	contents.version, contents.claims = walletVersion, contents.claims[count:]
+	contents.claims = contents.claims[count:]
+	contents.version = selectWalletVersion(contents.claims)
 	return other.Save(contents.encode())
 }
 

@@ -17,6 +17,8 @@ type claim struct {
 	acknowledgedIndex uint16
 	// sentEarlier marks a token that an earlier process sent without seeing the reply.
 	sentEarlier bool
+	// explainedEarnings is a part of the account's Balance.Earned that includes none of the unredeemed tokens.
+	explainedEarnings int64
 	// isStored marks a claim that came from a wallet.
 	isStored bool
 	// unsentSince is the time of the oldest change that no request carries, and

@@ -82,7 +82,8 @@ func New(config Config) (*Client, error) {
 }
 
 func (c *Client) collectWalletContents() walletContents {
-	return walletContents{version: walletVersion, account: c.welcome.Account, pendingSpend: c.spender.pending, claims: c.redeemer.listStoredClaims()}
+	claims := c.redeemer.listStoredClaims()
+	return walletContents{version: selectWalletVersion(claims), account: c.welcome.Account, pendingSpend: c.spender.pending, claims: claims}
 }
 
 // findDeadline returns when runDueWork next has work, or zero.

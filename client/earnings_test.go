@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -42,6 +43,73 @@ func TestOnlyACertainLossIsReportedAsLost(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The account has earned before, and the chain has an acknowledged part.
+func TestExpiredTokensAreLostUnlessTheEarningsHaveGrown(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		// submittedCount of the 5 unacknowledged tokens are submitted by their payer, and another device earns otherCount.
+		submittedCount, otherCount int
+		expectedLostCount          int64
+	}{
+		"nothing was credited":           {0, 0, 5},
+		"the payer has submitted all":    {5, 0, 0},
+		"the payer has submitted some":   {2, 0, 3},
+		"another device has earned":      {0, 1, 4},
+		"another device has earned more": {0, 6, 0},
+	} {
+		for _, restarts := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/restarts=%t", name, restarts), func(t *testing.T) {
+				runSimulated(t, func(t *testing.T, f *fixture) {
+					wallet, downloader := new(MemoryStore), f.startClient("downloader")
+					uploader := f.startClient("uploader", withWallet(wallet))
+					f.startPair(downloader, uploader).transferChunks(20)
+					testutil.RequireNoError(t, uploader.Flush(t.Context()))
+					expiring, redeemable := f.startPair(downloader, uploader), f.startPair(downloader, uploader)
+					expiring.transferChunks(10)
+					testutil.RequireNoError(t, uploader.Flush(t.Context()))
+					uploader.Disconnect(time.Minute)
+					expiring.transferChunks(5)
+					redeemable.transferChunks(7)
+					advanceTime(2 * time.Second)
+					f.Update(func() {
+						f.Chains[1].RedeemedIndex += uint16(testCase.submittedCount)
+						f.Chains[1].Sealed = true
+						f.FindBalance(deriveAccount("uploader")).Earned += int64(testCase.submittedCount+testCase.otherCount) * tokenEarning
+					})
+					if restarts {
+						uploader.Abort()
+						uploader = f.startClient("uploader", withWallet(wallet))
+					}
+					err, stats := uploader.Flush(t.Context()), uploader.Stats()
+					testutil.RequireEqual(t, "TokensLost", stats.TokensLost, testCase.expectedLostCount)
+					testutil.RequireEqual(t, "TokensUnknown", stats.TokensUnknown, 5-testCase.expectedLostCount)
+					testutil.RequireEqual(t, "ErrEarningsLost", errors.Is(err, ErrEarningsLost), stats.TokensLost > 0)
+					testutil.RequireEqual(t, "ErrEarningsUnknown", errors.Is(err, ErrEarningsUnknown), stats.TokensUnknown > 0)
+				})
+			})
+		}
+	}
+}
+
+// One claim on a chain is credited, and the chain is sealed before its twin is submitted.
+func TestTokensThatATwinClaimHasRedeemedAreNotLost(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		wallet := f.earnOffline(1)
+		contents := testutil.Must(decodeWallet(wallet.data))
+		contents.claims = append(contents.claims, contents.claims[0])
+		wallet.data = contents.encode()
+		f.Update(func() {
+			f.RefuseRedemption = func() Code {
+				f.Chains[0].Sealed = true
+				return CodeOK
+			}
+		})
+		uploader := f.startClient("uploader", withWallet(wallet))
+		requireError(t, uploader.Flush(t.Context()), ErrEarningsUnknown)
+		testutil.RequireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 1)
+		testutil.RequireEqual(t, "TokensLost", uploader.Stats().TokensLost, 0)
+	})
 }
 
 func TestChainThatACopyHasFinalizedIsNotLost(t *testing.T) {

@@ -18,7 +18,8 @@ var (
 	// ErrEarningsLost reports tokens that are not credited and never will be.
 	ErrEarningsLost = errors.New("client: earnings are lost")
 	// ErrEarningsUnknown reports tokens that can no longer be redeemed, but that their payer or an
-	// earlier attempt may have submitted in time. The ledger keeps no record of a sealed chain.
+	// earlier attempt may have submitted in time. The ledger keeps no record of a sealed chain, and
+	// the account's earnings have grown by enough to include them.
 	ErrEarningsUnknown = errors.New("client: it is unknown whether earnings were credited")
 )
 
@@ -51,6 +52,8 @@ type redeemer struct {
 	tokensEarned, creditEarned int64
 
 	lost, unknown droppedEarnings
+	// highestEarned is the highest Balance.Earned in a reply to a redemption.
+	highestEarned int64
 	// storedNotBefore pauses the claims from wallets after one was refused as rate_limited.
 	storedNotBefore time.Time
 }
@@ -98,6 +101,7 @@ func (r *redeemer) isFull() bool { return len(r.claims) >= maxClaims }
 // addEarnedClaim makes added, a zero value, the claim on a chain that pays this process.
 func (r *redeemer) addEarnedClaim(added *claim, commitment *payword.Commitment) {
 	added.redemption = payword.Redemption{Terms: commitment.Terms, Anchor: commitment.Anchor, Token: commitment.Anchor.Token}
+	added.explainedEarnings = r.env.balance.Earned
 	r.claims = append(r.claims, added)
 }
 
@@ -113,7 +117,7 @@ func (r *redeemer) addPayerClaim(redemption payword.Redemption, now time.Time) {
 func (r *redeemer) addStoredClaims(stored []storedClaim, account payword.AccountID, now time.Time) {
 	for _, entry := range stored {
 		added := &claim{
-			redemption: entry.redemption, source: SourcePayer, isStored: true, sentEarlier: entry.sent,
+			redemption: entry.redemption, source: SourcePayer, isStored: true, sentEarlier: entry.sent, explainedEarnings: entry.explainedEarnings,
 			acknowledgedIndex: entry.redemption.Anchor.Index, unsentSince: now,
 		}
 		if entry.redemption.Terms.Payee.Account == account {
@@ -128,7 +132,7 @@ func (r *redeemer) addStoredClaims(stored []storedClaim, account payword.Account
 func (r *redeemer) listStoredClaims() (stored []storedClaim) {
 	for _, claim := range r.claims {
 		if claim.countUnredeemed() > 0 || claim.redemption.Final {
-			stored = append(stored, storedClaim{claim.redemption, claim.sentEarlier || claim.isAwaitingReply()})
+			stored = append(stored, storedClaim{claim.redemption, claim.sentEarlier || claim.isAwaitingReply(), claim.explainedEarnings})
 		}
 	}
 	return stored
@@ -202,9 +206,11 @@ func (r *redeemer) takeLoss() error {
 	return errors.Join(r.lost.takeError(ErrEarningsLost), r.unknown.takeError(ErrEarningsUnknown))
 }
 
-// dropEarnings adds the unredeemed tokens of claim to outcome, and returns their value.
-func (r *redeemer) dropEarnings(claim *claim, outcome *droppedEarnings, cause error) (credit int64) {
-	tokenCount := claim.countUnredeemed()
+// dropEarnings adds tokenCount unredeemed tokens of claim to outcome, and returns their value.
+func (r *redeemer) dropEarnings(claim *claim, tokenCount int, outcome *droppedEarnings, cause error) (credit int64) {
+	if tokenCount == 0 {
+		return 0
+	}
 	credit = claim.computeEarning(tokenCount)
 	outcome.tokenCount, outcome.credit, outcome.cause = outcome.tokenCount+int64(tokenCount), outcome.credit+credit, cause
 	if claim.source == SourceEarned {
@@ -218,7 +224,7 @@ func (r *redeemer) dropEarnings(claim *claim, outcome *droppedEarnings, cause er
 func (r *redeemer) dropUnsavedClaims(cause error) {
 	for _, claim := range r.claims {
 		if claim.source == SourceEarned && claim.countUnredeemed() > 0 {
-			r.dropEarnings(claim, &r.unknown, cause)
+			r.dropEarnings(claim, claim.countUnredeemed(), &r.unknown, cause)
 			r.unredeemedTokens -= claim.countUnredeemed()
 			claim.acknowledgedIndex = claim.redemption.Index
 		}

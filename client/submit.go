@@ -52,16 +52,25 @@ func (r *redeemer) submitClaims(claims []*claim, now time.Time) {
 		redeem.Redemptions[index] = claim.redemption
 		submissions[index] = submission{claim, &redeem.Redemptions[index], findEarliest(r.findClaimDeadline(claim), now), claim.newestTokenAt}
 	}
-	reply := new(protocol.Redeemed)
+	reply, heldClaims := new(protocol.Redeemed), slices.Clone(r.claims)
 	pending := r.env.requests.startRequest(now, redeem, reply, func(timing Timing, refusal *Error) {
 		if refusal == nil && len(reply.Results) != len(submissions) {
 			refusal = protocol.Errorf(CodeUnknown, "the reply has %d results for %d redemptions", len(reply.Results), len(submissions))
 		}
+		earned := int64(unknownEarnings)
+		if refusal == nil && reply.HasBalance {
+			// A later reply may have overtaken this one, and its credit have been recorded.
+			r.highestEarned = max(r.highestEarned, reply.Balance.Earned)
+			earned = r.highestEarned
+			for index, result := range reply.Results {
+				recordCredit(heldClaims, submissions[index].claim, result)
+			}
+		}
 		for index := range submissions {
 			if refusal != nil {
-				r.completeSubmission(&submissions[index], protocol.RedeemResult{Code: refusal.Reason}, timing)
+				r.completeSubmission(&submissions[index], protocol.RedeemResult{Code: refusal.Reason}, earned, timing)
 			} else {
-				r.completeSubmission(&submissions[index], reply.Results[index], timing)
+				r.completeSubmission(&submissions[index], reply.Results[index], earned, timing)
 			}
 		}
 		if refusal == nil && reply.HasBalance {
@@ -79,7 +88,7 @@ func isTokenRefusal(code Code) bool {
 	return slices.Contains([]Code{protocol.CodeAlreadyFinal, protocol.CodeExpired, protocol.CodeChainLost, protocol.CodeBadTag, protocol.CodeBadToken}, code)
 }
 
-func (r *redeemer) completeSubmission(sent *submission, result protocol.RedeemResult, timing Timing) {
+func (r *redeemer) completeSubmission(sent *submission, result protocol.RedeemResult, earned int64, timing Timing) {
 	claim, now := sent.claim, timing.DoneAt
 	timing.DueAt = sent.dueAt
 	if result.Code == CodeAlreadyFinal && claim.redemption.Final {
@@ -108,7 +117,7 @@ func (r *redeemer) completeSubmission(sent *submission, result protocol.RedeemRe
 	finishedIndex := event.Index
 	var loss *Error
 	if event.Dropped {
-		finishedIndex, loss = claim.redemption.Index, r.recordLoss(claim, result.Code)
+		finishedIndex, loss = claim.redemption.Index, r.recordLoss(claim, result.Code, earned)
 	}
 	r.reportRedemption(event, loss)
 	if claim.source != SourcePayer {
@@ -124,27 +133,6 @@ func (r *redeemer) completeSubmission(sent *submission, result protocol.RedeemRe
 		r.claims = removeElement(r.claims, claim)
 	}
 	r.wallet.markChanged(now)
-}
-
-// recordLoss accounts for the unredeemed tokens of a claim that the ledger refused
-// with code. It returns the refusal for Handlers.Refused, or nil.
-func (r *redeemer) recordLoss(claim *claim, code Code) *Error {
-	tokenCount := claim.countUnredeemed()
-	// The process that wrote a wallet finalizes no chain below a token that it stored.
-	if tokenCount == 0 || claim.source == SourcePayer || claim.source == SourceWallet && code == CodeAlreadyFinal {
-		return nil
-	}
-	if code != CodeExpired && code != CodeAlreadyFinal {
-		credit := r.dropEarnings(claim, &r.lost, protocol.NewError(code))
-		return protocol.Errorf(code, "%d earned tokens worth %d micro-credits are lost: %s", tokenCount, credit, code.Description())
-	}
-	// Neither code tells how far the chain was redeemed, and its payer may have submitted the tokens.
-	credit := r.dropEarnings(claim, &r.unknown, protocol.NewError(code))
-	if claim.sentEarlier {
-		// Every page that closes after its last frame leaves such a claim, so it is only counted.
-		return nil
-	}
-	return protocol.Errorf(code, "%d earned tokens worth %d micro-credits are lost unless they were submitted earlier: %s", tokenCount, credit, code.Description())
 }
 
 // reportRedemption passes on an outcome, and loss unless that is nil.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/payword"
@@ -24,11 +25,11 @@ var (
 //	magic     8 bytes
 //	version   2 bytes
 //	contents  see walletContents.Transcode; version 1 lacks conditional spends and the flags of
-//	          claims, and versions 1 and 2 lack the bill period
+//	          claims, versions 1 and 2 lack the bill period, and 1 to 3 the explained earnings
 //	checksum  4 bytes, CRC-32 (IEEE) of all preceding bytes
 const (
 	walletMagic        = "CPWALLET"
-	walletVersion      = 3
+	walletVersion      = 4
 	walletHeaderSize   = len(walletMagic) + 2
 	walletChecksumSize = 4
 )
@@ -49,6 +50,17 @@ type storedClaim struct {
 	redemption payword.Redemption
 	// sent is true if the writer had sent redemption and was waiting for the reply.
 	sent bool
+	// explainedEarnings is that of the claim. 0 is always valid.
+	explainedEarnings int64
+}
+
+// selectWalletVersion returns the version in which to store claims. A wallet that version 3 can hold stays
+// readable in a tab, or after a rollback, with the previous release.
+func selectWalletVersion(claims []storedClaim) uint16 {
+	if slices.ContainsFunc(claims, func(stored storedClaim) bool { return stored.explainedEarnings != 0 }) {
+		return walletVersion
+	}
+	return 3
 }
 
 // Transcode implements the binary encoding.
@@ -70,6 +82,9 @@ func (w *walletContents) Transcode(c *codec.Codec) {
 		if w.version >= 2 {
 			c.Bool(&redemption.Final)
 			c.Bool(&w.claims[index].sent)
+		}
+		if w.version >= 4 {
+			c.Int64(&w.claims[index].explainedEarnings)
 		}
 		if redemption.Index < redemption.Anchor.Index {
 			c.Fail(fmt.Errorf("%w: token index %d is below anchor index %d", codec.ErrInvalid, redemption.Index, redemption.Anchor.Index))
@@ -95,7 +110,7 @@ func (w *walletContents) transcodePendingSpend(c *codec.Codec) {
 }
 
 func (w *walletContents) encode() []byte {
-	const approximateRecordSize = 170
+	const approximateRecordSize = 178
 	data := append(make([]byte, 0, (1+len(w.claims))*approximateRecordSize), walletMagic...)
 	data = codec.Append(binary.LittleEndian.AppendUint16(data, w.version), w)
 	return binary.LittleEndian.AppendUint32(data, crc32.ChecksumIEEE(data))

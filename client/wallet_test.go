@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"os"
 	"reflect"
@@ -205,6 +206,20 @@ func TestVersion2WalletStaysReadable(t *testing.T) {
 	contents, err := decodeWallet(testutil.Must(os.ReadFile("testdata/wallet-v2.bin")))
 	if err != nil || !reflect.DeepEqual(*contents, expected) {
 		t.Errorf("contents are %+v with error %v, expected %+v", contents, err, expected)
+	}
+}
+
+func TestVersion3And4WalletsStayReadable(t *testing.T) {
+	for version, explainedEarnings := range map[uint16]int64{3: 0, 4: 25} {
+		expected := fixtureContents
+		expected.version, expected.pendingSpend = version, &spendRequest{purchase: fixtureContents.pendingSpend.purchase}
+		expected.pendingSpend.purchase.BillPeriod = 24
+		expected.claims = []storedClaim{{redemption: fixtureContents.claims[0].redemption, explainedEarnings: explainedEarnings}}
+		contents, err := decodeWallet(testutil.Must(os.ReadFile(fmt.Sprintf("testdata/wallet-v%d.bin", version))))
+		if err != nil || !reflect.DeepEqual(*contents, expected) {
+			t.Errorf("contents are %+v with error %v, expected %+v", contents, err, expected)
+		}
+		testutil.RequireEqual(t, "selected version", selectWalletVersion(expected.claims), version)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -41,11 +42,15 @@ type walletFixture struct {
 	acceptedCounts map[uint64]uint16
 	// reported sums the last Stats of the ended processes.
 	reported client.Stats
+	// droppedChains holds the chain of each claim that a process has given up. Service.Update guards it.
+	droppedChains []uint64
 }
 
 type walletProcess struct {
 	*client.Client
 	collector *watch.WalletCollector
+	// droppedChains is the part of walletFixture.droppedChains that this process has given up.
+	droppedChains []uint64
 }
 
 func newWalletFixture(t *testing.T) *walletFixture {
@@ -64,9 +69,14 @@ func (f *walletFixture) resolveWallet(name string) string {
 }
 
 func (f *walletFixture) startProcess(title string) *walletProcess {
-	config := f.buildConfig("alice")
-	started := testutil.Must(watch.Connect(config, f.resolveWallet(title))).Client()
-	process := &walletProcess{started, watch.StartWalletCollector(f.directory, func() (*client.Client, error) { return started, nil }, config.Logger)}
+	config, process := f.buildConfig("alice"), new(walletProcess)
+	config.Observer.Redeem = func(event client.RedeemEvent) {
+		if event.Dropped {
+			f.Update(func() { process.droppedChains = append(process.droppedChains, event.Terms.Chain.Sequence) })
+		}
+	}
+	process.Client = testutil.Must(watch.Connect(config, f.resolveWallet(title))).Client()
+	process.collector = watch.StartWalletCollector(f.directory, func() (*client.Client, error) { return process.Client, nil }, config.Logger)
 	time.Sleep(time.Second)
 	return process
 }
@@ -85,6 +95,17 @@ func (f *walletFixture) endProcess(process *walletProcess, isKilled bool) error 
 	stats := process.Stats()
 	f.reported.TokensLost += stats.TokensLost
 	f.reported.TokensUnknown += stats.TokensUnknown
+	synctest.Wait()
+	f.Update(func() {
+		var uncreditedCount int64
+		for _, sequence := range process.droppedChains {
+			uncreditedCount += int64(f.acceptedCounts[sequence] - f.Chains[sequence].RedeemedIndex)
+		}
+		if stats.TokensLost > uncreditedCount {
+			f.t.Errorf("%d tokens were reported lost, but only %d of the chains %v are not credited", stats.TokensLost, uncreditedCount, process.droppedChains)
+		}
+		f.droppedChains = append(f.droppedChains, process.droppedChains...)
+	})
 	return err
 }
 
@@ -122,12 +143,12 @@ func (f *walletFixture) requireAccountedTokens() {
 	f.Update(func() {
 		for sequence, acceptedCount := range f.acceptedCounts {
 			chain := f.Chains[sequence]
-			if uncreditedCount += int64(acceptedCount - chain.RedeemedIndex); chain.RedeemedIndex != acceptedCount && !chain.Sealed {
-				f.t.Errorf("chain %d is redeemed to %d of %d accepted tokens", sequence, chain.RedeemedIndex, acceptedCount)
+			if uncreditedCount += int64(acceptedCount - chain.RedeemedIndex); chain.RedeemedIndex != acceptedCount && (!chain.Sealed || !slices.Contains(f.droppedChains, sequence)) {
+				f.t.Errorf("chain %d is redeemed to %d of %d accepted tokens, and is not sealed (%t) or not reported", sequence, chain.RedeemedIndex, acceptedCount, !chain.Sealed)
 			}
 		}
 	})
-	if f.reported.TokensLost != 0 || f.reported.TokensUnknown < uncreditedCount {
+	if f.reported.TokensLost+f.reported.TokensUnknown < uncreditedCount {
 		f.t.Errorf("%d tokens are not credited, and %d were reported lost and %d unknown", uncreditedCount, f.reported.TokensLost, f.reported.TokensUnknown)
 	}
 }
@@ -180,6 +201,7 @@ func TestEveryAcceptedTokenIsCreditedOrReported(t *testing.T) {
 				f.setOutage(false)
 				_ = f.endProcess(f.startProcess("another"), false)
 				f.requireAccountedTokens()
+				t.Logf("%d chains earned tokens, of which %d were reported lost and %d unknown", len(f.acceptedCounts), f.reported.TokensLost, f.reported.TokensUnknown)
 			})
 		})
 	}
