@@ -89,6 +89,7 @@ func (r *replica) tickElection() {
 	if timer.silentTicks >= delayTicks {
 		timer.holdTicks = campaignRetryTicks + r.core.config.Random.IntN(campaignRetryTicks)
 		timer.isHandover = false
+		r.group.adoptStoredPromotion()
 		_ = r.node.Campaign() // never fails
 	}
 }

@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"slices"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -64,19 +65,47 @@ func (g *group) adoptCommittedChanges(entries []*pb.Entry) {
 		if entry.GetType() != pb.EntryConfChangeV2 {
 			continue
 		}
-		var change pb.ConfChangeV2
-		var next Membership
-		err := proto.Unmarshal(entry.GetData(), &change)
-		if err == nil {
-			err = codec.Decode(change.GetContext(), &next)
-		}
-		if err != nil {
-			panic(fmt.Sprintf("group %d: committed membership at index %d is undecodable: %v", g.id, entry.GetIndex(), err))
-		}
-		if next.isNewerThan(&g.membership) {
+		if next := g.decodeMembership(entry); next.isNewerThan(&g.membership) {
 			g.adoptMembership(next)
 		}
 	}
+}
+
+// adoptStoredPromotion adopts the promotion of a third voter that is in the synced log, but not known to be
+// committed. Its leader may have committed it and then lost its disk, and one of two voters can elect nobody.
+//
+// No other change can take its version: each election among two voters needs this replica, which refuses a log
+// without the entry. The learner must be the latest change, because both voters then store the entry that added
+// it, and so refuse a third voter of an earlier membership.
+func (g *group) adoptStoredPromotion() {
+	if len(g.membership.listNodes(false)) != 2 || g.membership.findReplica(g.core.config.ID).Learner {
+		return
+	}
+	r := g.replica
+	for _, entry := range r.log.getEntries(r.state.CommitIndex, r.state.LastIndex) {
+		if entry.GetType() != pb.EntryConfChangeV2 {
+			continue
+		}
+		next := g.decodeMembership(entry)
+		if next.Version == g.membership.Version+1 && slices.ContainsFunc(g.membership.Replicas, func(other Replica) bool {
+			return other.Learner && other.ID.addedInVersion() == g.membership.Version && slices.Contains(next.Replicas, Replica{ID: other.ID})
+		}) {
+			g.learnMembership(&next)
+			return
+		}
+	}
+}
+
+func (g *group) decodeMembership(entry *pb.Entry) (next Membership) {
+	var change pb.ConfChangeV2
+	err := proto.Unmarshal(entry.GetData(), &change)
+	if err == nil {
+		err = codec.Decode(change.GetContext(), &next)
+	}
+	if err != nil {
+		panic(fmt.Sprintf("group %d: membership at index %d is undecodable: %v", g.id, entry.GetIndex(), err))
+	}
+	return next
 }
 
 // adoptMembership switches to next, and creates or deletes the local replica to match.

@@ -38,8 +38,8 @@ type Replica struct {
 }
 
 // Membership is a configuration of one group. Outside the log, every
-// Membership is a committed one, so nodes can learn it from any peer. Its
-// slices are immutable.
+// Membership is a committed one, or one that no other can replace (see
+// adoptStoredPromotion), so nodes can learn it from any peer. Its slices are immutable.
 type Membership struct {
 	// Epoch increases with each operator override. Logs of different epochs
 	// are unrelated.

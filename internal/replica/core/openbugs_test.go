@@ -5,9 +5,7 @@ import (
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
-	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 )
 
@@ -25,28 +23,4 @@ func TestRebootedReplicaVotesWithOneOtherWhileTheThirdIsDown(t *testing.T) {
 		violation = errors.New(h.core.Status().Groups[0].WaitReason)
 	}
 	testutil.ExpectBug(t, "K21", violation)
-}
-
-func TestSurvivorsOfAPromotionElectALeader(t *testing.T) {
-	h := startCore(3)
-	h.finishRecovery(0, Position{})
-	g, learner := h.core.groups[0], newReplicaID(1, 3)
-	g.adoptMembership(g.membership.withReplica(Replica{ID: learner, Learner: true}))
-	// Leader 2 commits the promotion of node 3, and loses its disk before it tells anybody.
-	promotion := g.membership.withReplica(Replica{ID: learner})
-	change := testutil.Must(proto.Marshal(&pb.ConfChangeV2{Context: codec.Append(nil, &promotion)}))
-	h.receiveRaftMessage(2, raftMessage{messageType: pb.MsgApp, term: 1, entries: []*pb.Entry{
-		{Term: new(uint64(1)), Index: new(uint64(1)), Type: pb.EntryConfChangeV2.Enum(), Data: change},
-	}})
-	h.advanceTicks(3 * electionTicks)
-	testutil.RequireEqual(t, "node 1 has campaigned", h.hasSent(pb.MsgPreVote), true)
-	for _, messageType := range []pb.MessageType{pb.MsgPreVoteResp, pb.MsgVoteResp} {
-		h.receiveRaftMessage(3, raftMessage{messageType: messageType, term: 2})
-		h.completeAll()
-	}
-	var violation error
-	if g.getLeadership() == nil {
-		violation = errors.New(h.core.Status().Groups[0].WaitReason)
-	}
-	testutil.ExpectBug(t, "K22", violation)
 }
