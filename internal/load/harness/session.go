@@ -123,12 +123,13 @@ func (s *session) dialGateway(ctx context.Context, networkName, address string) 
 
 // leave ends the session in order, and records what remains in its wallet.
 func (s *session) leave(ctx context.Context) {
+	startedAt := time.Now()
 	if err := s.viewer.Leave(ctx); err != nil {
 		s.generator.Logger.Debug("viewer did not finish its redemptions", "account", s.account.record.ID(), "error", err)
 		s.account.record.RecordUnknownOutcome()
 	}
 	pendingCount := s.viewer.Client().Stats().PendingRedemptions + s.otherPendingCount
-	s.account.record.RecordExit(pendingCount)
+	s.account.record.RecordExit(startedAt, pendingCount)
 	s.generator.Recorder.AddCount(measure.RedemptionsPending, int64(pendingCount))
 }
 

@@ -57,8 +57,8 @@ type Account struct {
 	observations []observation
 	// isUncertain is set once a request of the account may have lost its reply.
 	isUncertain bool
-	// hasLeft is set by an orderly exit, after which the gateway cancels the chains that the account released.
-	hasLeft bool
+	// exits lists the account's orderly exits.
+	exits []exit
 	// walletCount is the number of redemptions that the last session left in the wallet.
 	walletCount int
 	// offlineUntil is the end of the account's last scheduled outage or absence.
@@ -128,6 +128,7 @@ func (b *Book) RecordOpened(terms *payword.Terms) {
 		return
 	}
 	opened.salt, opened.length, opened.price, opened.fee, opened.class = terms.Salt, terms.Length, terms.Price, terms.Fee, terms.Class
+	opened.nonce = terms.Payee.Nonce
 	if payer := b.accounts[terms.Payer]; payer != nil {
 		opened.payer, payer.payerChains = payer.index, append(payer.payerChains, index)
 	}
@@ -276,10 +277,10 @@ func (a *Account) RecordCrash() {
 	}
 }
 
-// RecordExit records an orderly exit that left walletCount redemptions in the wallet.
-func (a *Account) RecordExit(walletCount int) {
+// RecordExit records an orderly exit that began at startedAt, and left walletCount redemptions in the wallet.
+func (a *Account) RecordExit(startedAt time.Time, walletCount int) {
 	a.book.mutex.Lock()
 	defer a.book.mutex.Unlock()
-	a.walletCount, a.hasLeft = walletCount, true
+	a.walletCount, a.exits = walletCount, append(a.exits, exit{start: startedAt.Sub(a.book.epoch), end: time.Since(a.book.epoch)})
 	a.isUncertain = a.isUncertain || walletCount > 0
 }

@@ -17,6 +17,7 @@ const chainsPerBlock = 1024
 type Chain struct {
 	id       payword.ChainID
 	salt     payword.Salt
+	nonce    payword.Nonce
 	openedAt time.Duration
 	// payer and payee index Book.accountList, and are noAccount if the account is not in the Book.
 	payer, payee uint32

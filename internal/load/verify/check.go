@@ -46,7 +46,7 @@ func (a *Account) computeExpectation() (expected expectation) {
 			expected.settled.high += int64(paying.sentIndex) * price
 		case payee != nil && payee.isUncertain, payee == nil && a.book.hasRemoteParties, paying.openedAt < sealableBefore:
 			expected.settled.high += int64(paying.sentIndex) * price
-		case paying.sentIndex == 0 && (a.isUncertain || a.hasLeft && payee != nil && payee.hasLeft):
+		case paying.sentIndex == 0 && (a.isUncertain || a.isCancellableByGateway(paying)):
 			// A cancellation by the payer or its gateway may have taken effect unseen.
 		default:
 			expected.escrow += int64(paying.length) * price

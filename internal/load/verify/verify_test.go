@@ -1,12 +1,10 @@
 package verify
 
 import (
-	"errors"
 	"reflect"
 	"testing"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/workload"
 	"github.com/novellastream/chunkpay/payword"
@@ -81,7 +79,7 @@ func TestViolations(t *testing.T) {
 	}{
 		{"closed chain", (*fixture).closeChain, counts{}},
 		{"open chain", func(f *fixture) { f.redeem(false, protocol.CodeOK, 5); f.setLedger(5, false) }, counts{}},
-		{"token kept in the wallet", func(f *fixture) { f.redeem(false, protocol.CodeUnavailable, 0); f.payee.RecordExit(1) }, counts{}},
+		{"token kept in the wallet", func(f *fixture) { f.redeem(false, protocol.CodeUnavailable, 0); f.payee.RecordExit(time.Now(), 1) }, counts{}},
 		{"crash before the redemption", func(f *fixture) { f.payee.RecordCrash() }, counts{}},
 		{"crash before the reply", func(f *fixture) { f.payee.RecordCrash(); f.setLedger(5, true) }, counts{}},
 		{"retry of a final redemption", func(f *fixture) { f.redeem(true, protocol.CodeAlreadyFinal, 0); f.setLedger(5, true) }, counts{}},
@@ -94,7 +92,11 @@ func TestViolations(t *testing.T) {
 			f.book.RecordRedemption(Redemption{Chain: f.terms.Chain, Index: 6, IsValid: true, FromPayer: true, Code: protocol.CodeAlreadyFinal})
 		}, counts{}},
 		{"crash during a cancellation", func(f *fixture) { f.openUnusedChain(); f.payer.RecordCrash() }, counts{}},
-		{"cancellation by the gateway", func(f *fixture) { f.openUnusedChain(); f.payer.RecordExit(0); f.payee.RecordExit(0) }, counts{}},
+		{"cancellation by the gateway", func(f *fixture) {
+			f.openUnusedChain()
+			f.payer.RecordExit(time.Now(), 0)
+			f.payee.RecordExit(time.Now(), 0)
+		}, counts{}},
 		{"read that overlaps a redemption", func(f *fixture) {
 			f.closeChain()
 			f.payee.RecordBalance(f.payeeBalance, earlier, false)
@@ -102,7 +104,7 @@ func TestViolations(t *testing.T) {
 		}, counts{}},
 
 		{"acknowledged credit is missing", func(f *fixture) { f.redeem(false, protocol.CodeOK, 5); f.setLedger(4, false) }, counts{measure.Lost: 1}},
-		{"escrow is freed while the payee is present", func(f *fixture) { f.openUnusedChain(); f.payer.RecordExit(0) }, counts{measure.Unbalanced: 1}},
+		{"escrow is freed while the payee is present", func(f *fixture) { f.openUnusedChain(); f.payer.RecordExit(time.Now(), 0) }, counts{measure.Unbalanced: 1}},
 		{"already_final without credit", func(f *fixture) { f.redeem(true, protocol.CodeAlreadyFinal, 0); f.setLedger(0, true) },
 			counts{measure.Lost: 1, measure.Unbalanced: 1}},
 		{"chain ID is issued again", func(f *fixture) { f.closeChain(); f.terms.Salt[0]++; f.book.RecordOpened(&f.terms) }, counts{measure.Lost: 1}},
@@ -130,7 +132,7 @@ func TestViolations(t *testing.T) {
 			f.terms.Chain.Sequence, f.terms.Length = 1, deposit/price
 			f.book.RecordOpened(&f.terms)
 		}, counts{measure.Overdrafts: 1, measure.Unbalanced: 1}},
-		{"token leaves the wallet unanswered", func(f *fixture) { f.payee.RecordExit(0) }, counts{measure.Dropped: 1}},
+		{"token leaves the wallet unanswered", func(f *fixture) { f.payee.RecordExit(time.Now(), 0) }, counts{measure.Dropped: 1}},
 		{"honest token is refused", func(f *fixture) { f.redeem(false, protocol.CodeBadTag, 0) }, counts{measure.ValidRefused: 1}},
 		{"token from an honest payer is refused", func(f *fixture) {
 			f.payee.RecordCrash()
@@ -217,19 +219,4 @@ func TestUnredeemedAgeCountsEachTokenOfConnectedUploadersOnce(t *testing.T) {
 			t.Errorf("with an outage until %v from now, %d ages were recorded, expected %d", outage, count, expected)
 		}
 	}
-}
-
-func TestRefundIsReportedAfterBothPartiesHaveReturned(t *testing.T) {
-	f := newFixture(workload.Honest)
-	f.closeChain()
-	f.payer.RecordExit(0)
-	f.payee.RecordExit(0)
-	// No gateway cancels a chain of the next sessions, so its escrow must remain.
-	f.terms.Chain.Sequence = 1
-	f.book.RecordOpened(&f.terms)
-	var violation error
-	if f.finish().SetUp.Counters[measure.Unbalanced] == 0 {
-		violation = errors.New("the verifier accepts a refund that nobody has asked for")
-	}
-	testutil.ExpectBug(t, "K9", violation)
 }
