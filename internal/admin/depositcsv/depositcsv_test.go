@@ -249,6 +249,9 @@ func TestStrayQuotesHideNoRow(t *testing.T) {
 		"account,amount,class,reference,note\na,5,cash,r1,\"\nb,5,cash,r2,\"\n",
 		"account,amount,note,class,reference\na,5,\",cash,r1\nb,5,\",cash,r2\n",
 		"name,account,amount,class,reference,note\n\"Smith, A\",a,5,cash,r1,\"\nB,b,5,cash,r2,\"\n",
+		"account,amount,class,reference\n\",5,cash,r1\n\",5,cash,r2\n",
+		"account,amount,class,reference\na,5,cash,\"\nb,5,cash,\"\n",
+		"account,amount,class,reference,note\na,5,cash,r1,\"\nb,5.0,cash,,\"\n",
 		"note,account,amount,class,reference\n\",a,5,cash,r1\n\",b,5,cash,r2\n",
 	} {
 		if deposits, err := readDeposits(text, false); err == nil || !strings.Contains(err.Error(), "line 2: a quoted cell continues") {

@@ -130,8 +130,8 @@ func (t *table) readRow() (row Row, err error) {
 	return row, nil
 }
 
-// joinsRows reports whether fields come from several lines that would each be a deposit without their
-// quotes. Two ditto marks in a column of notes are valid CSV, and make one cell of all that is between them.
+// joinsRows reports whether fields come from several lines that would each have the fields of a deposit without
+// their quotes. Two ditto marks in a column are valid CSV, and make one cell of all that is between them.
 func (t *table) joinsRows(fields []string) bool {
 	if !slices.ContainsFunc(fields, func(field string) bool { return strings.Contains(field, "\n") }) {
 		return false
@@ -150,8 +150,7 @@ func (t *table) joinsRows(fields []string) bool {
 		}
 	}
 	deposits := slices.DeleteFunc(lines, func(line []string) bool {
-		_, err := t.parseDeposit(line)
-		return err != nil
+		return len(line) <= slices.Max(t.positions[:requiredColumnCount]) || !formattedNumber.MatchString(t.getField(line, amountColumn))
 	})
 	return len(deposits) > 1
 }
