@@ -11,8 +11,9 @@
 A leader whose clock stays unconfirmed for 5 s is degraded, so that a broker with a confirmed one takes its shards. It is not failed: if no clock is confirmed, it keeps them.
 Clamping every entry to the last one's time was rejected, because one jump forwards would then be permanent.
 
-**What remains.** [K165](K165-unconfirmed-clock-expires-promo.md) ended the late dates of a clock that is ahead. A broker with a clock that is behind and without any replica can accept an expired token for reads.
+[K165](K165-unconfirmed-clock-expires-promo.md) ended the late dates of a clock that is ahead. A broker without any replica has no last entry, and still served accounts to an expired token. It now waits up to 3 s
+for an agreed time or an entry, and otherwise answers `unavailable`. The routes that an operator may call do not wait, since they repair a cluster that has neither.
 
 **Cost.** More of billing's writes answer `unavailable` in the second after a broker's start. Promo does not expire while half of the members are unreachable, although it funds no new chain.
 
-**Tests.** `TestMinorityOfTheMembersNeitherReplacesNorConfirmsTheTime`, `TestUnconfirmedClockDatesNoBillingAndNoEntryBackwards` and `TestCertificatesAreCheckedByTheGivenClock`.
+**Tests.** `TestBrokerWithoutReplicaOrAgreedTimeServesNoAccountToAnExpiredToken`, `TestMinorityOfTheMembersNeitherReplacesNorConfirmsTheTime`, `TestUnconfirmedClockDatesNoBillingAndNoEntryBackwards` and `TestCertificatesAreCheckedByTheGivenClock`.

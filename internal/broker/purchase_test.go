@@ -1,15 +1,11 @@
 package broker_test
 
 import (
-	"context"
-	"log/slog"
 	"testing"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
-	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
-	"github.com/novellastream/chunkpay/internal/broker"
 	"github.com/novellastream/chunkpay/internal/load/cluster"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -81,14 +77,7 @@ func TestWrongClockOfTheLeaderDoesNotDateAPurchase(t *testing.T) {
 	}
 	testutil.RequireNoError(t, f.cluster.Terminate(cluster.Broker(1)))
 	for round, offset := range []time.Duration{-2 * time.Hour, 300 * 24 * time.Hour} {
-		ctx, stop := context.WithCancel(t.Context())
-		stopped := make(chan error)
-		go func() {
-			stopped <- broker.Run(ctx, broker.Options{
-				Cluster: f.cluster.Config, ID: 1, DataDirectory: f.cluster.Config.DataDirectory(1), Logger: slog.New(slog.DiscardHandler),
-				ReadClock: func() time.Time { return time.Now().Add(offset) },
-			})
-		}()
+		stop := f.runWithClockOffset(1, offset)
 		var buyer *account
 		f.waitUntil("broker 1 leads a shard", func() bool {
 			for _, shard := range require(f.admin.GetStatus(f.Context()))(f).Shards {
@@ -105,10 +94,7 @@ func TestWrongClockOfTheLeaderDoesNotDateAPurchase(t *testing.T) {
 			boughtAt.Before(start.Add(-10*time.Second)) || boughtAt.After(time.Now().Add(10*time.Second)) {
 			t.Errorf("with a clock offset of %v, the spend has code %v and its hour starts at %v, expected %v", offset, code, boughtAt, start)
 		}
-		only := *f.cluster.Config
-		only.Brokers = only.Brokers[:1]
-		require(require(adminclient.New(&only, ""))(f).GetAccount(f.Context(), buyer.subject))(f) // Its token lasts a day.
+		require(f.connectAdmin(1, "").GetAccount(f.Context(), buyer.subject))(f) // Its token lasts a day.
 		stop()
-		testutil.RequireNoError(t, <-stopped)
 	}
 }

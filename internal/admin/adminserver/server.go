@@ -40,8 +40,10 @@ const (
 type Backend interface {
 	BillingBackend
 	FeedBackend
-	// ReadClock returns the time on which the brokers agree.
+	// ReadClock returns the time on which the brokers agree or, without one, a time that fits the ledger's date.
 	ReadClock() time.Time
+	// WaitForTime fails if the broker has only its own clock, without an agreement or a ledger's date.
+	WaitForTime(ctx context.Context) *protocol.Error
 	// CheckReadiness returns nil, or the reason why the broker is not ready.
 	CheckReadiness() error
 	GetStatus(ctx context.Context) *admin.Status
@@ -206,6 +208,12 @@ func (s *Server) authorize(request *http.Request, roles []auth.Role) (*auth.Clai
 }
 
 func (s *Server) serveRoute(next route, request *http.Request) (any, *protocol.Error) {
+	// An operator must be able to repair a cluster that has no time.
+	if !slices.Contains(next.roles, auth.RoleOperator) {
+		if failure := s.options.Backend.WaitForTime(request.Context()); failure != nil {
+			return nil, failure
+		}
+	}
 	claims, failure := s.authorize(request, next.roles)
 	if failure != nil {
 		return nil, failure

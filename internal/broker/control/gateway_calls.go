@@ -45,7 +45,7 @@ var _ = defineGatewayMethod(wire.MethodReadStatement, func(ctx context.Context, 
 	if failure != nil {
 		return nil, failure
 	}
-	statement := accountHistory.BuildStatement(c.Clock.Now(), query.DayCount)
+	statement := accountHistory.BuildStatement(c.ReadClock(), query.DayCount)
 	statement.RemoveInternalDetails()
 	return statement, nil
 })

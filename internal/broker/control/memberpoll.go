@@ -168,5 +168,3 @@ func (c *Service) finishUpgrade(ctx context.Context) error {
 	return nil
 }
 
-// ReadClock implements adminserver.Backend.
-func (c *Service) ReadClock() time.Time { return c.Clock.Now() }

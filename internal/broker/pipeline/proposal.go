@@ -2,7 +2,6 @@ package pipeline
 
 import (
 	"bytes"
-	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/broker/clusterclock"
@@ -85,18 +84,6 @@ func (p *proposal) selectVersion() uint16 {
 	return max(stored, p.pipeline.GetSupportedVersion())
 }
 
-// maxUnconfirmedStep is how far a clock that no other broker confirms may date an entry after the last one.
-const maxUnconfirmedStep = time.Minute
-
-// selectUnconfirmedTime returns now if it is plausible, and otherwise the time of the last entry.
-func selectUnconfirmedTime(state *ledger.Shard, now time.Time) time.Time {
-	last := state.ClampTime(time.Time{})
-	if step := now.Sub(last); last.UnixMilli() != 0 && (step < 0 || step > maxUnconfirmedStep) {
-		return last
-	}
-	return now
-}
-
 // buildEntry appends an operation for each accepted write, and encodes the entry.
 func (p *proposal) buildEntry() {
 	owner, state := p.pipeline, p.shard.Ledger
@@ -111,7 +98,7 @@ func (p *proposal) buildEntry() {
 	entryTime := now
 	if !isTimeAgreed {
 		// An agreed time is never clamped, or one entry with a wrong date would decide all later ones.
-		now, entryTime = state.ClampTime(now), selectUnconfirmedTime(state, now)
+		now, entryTime = state.ClampTime(now), shardstate.SelectUnconfirmedTime(now, p.shard.Shard)
 	}
 	if !p.maintenance.IsEmpty() && owner.Clock.HasMemberMajority() && state.HasDuePromo(now) {
 		p.batch.Append(&op.ExpirePromo{})

@@ -1,0 +1,42 @@
+package control
+
+import (
+	"context"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/sleep"
+	"github.com/novellastream/chunkpay/internal/broker/shardstate"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// A broker that has just started needs one poll of the members, or one snapshot, to learn the time.
+const timeWaitTimeout, timePollInterval = 3 * time.Second, 20 * time.Millisecond
+
+// readPlausibleTime returns the agreed time or, without one, a time that fits the last entry of shards.
+func (c *Service) readPlausibleTime(shards ...*shardstate.Shard) time.Time {
+	now, isAgreed := c.Clock.Read()
+	if !isAgreed {
+		return shardstate.SelectUnconfirmedTime(now, shards...)
+	}
+	return now
+}
+
+// ReadClock implements adminserver.Backend.
+func (c *Service) ReadClock() time.Time { return c.readPlausibleTime(c.Shards...) }
+
+// WaitForTime implements adminserver.Backend.
+func (c *Service) WaitForTime(ctx context.Context) *protocol.Error {
+	ctx, cancel := context.WithTimeout(ctx, timeWaitTimeout)
+	defer cancel()
+	for {
+		if _, isAgreed := c.Clock.Read(); isAgreed {
+			return nil
+		}
+		if _, hasEntry := shardstate.FindLastEntryTime(c.Shards...); hasEntry {
+			return nil
+		}
+		if sleep.For(ctx, timePollInterval) != nil {
+			return protocol.Errorf(protocol.CodeUnavailable, "broker %d cannot check the token's expiry, because no other broker confirms its clock", c.BrokerID)
+		}
+	}
+}
