@@ -122,9 +122,14 @@ var plantedBugs = []struct {
 	}, []string{"kill"}},
 }
 
+// removedGuards holds, by the name of a planted bug, the removal of a second guard that would hide it.
+var removedGuards = map[string][]planted.Bug{
+	"pause counts towards expiry": {{File: "broker/pipeline/pipeline.go", Original: "work.IsUnreachable = ", Replacement: "_ = "}},
+}
+
 func TestPlantedBugsMatchTheSource(t *testing.T) {
 	for _, bug := range plantedBugs {
-		t.Run(bug.Name, func(t *testing.T) { planted.WriteOverlay(t, slowDisk, bug.Bug) })
+		t.Run(bug.Name, func(t *testing.T) { planted.WriteOverlay(t, append(removedGuards[bug.Name], slowDisk, bug.Bug)...) })
 	}
 }
 
@@ -139,7 +144,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		t.Run(bug.Name, func(t *testing.T) {
 			t.Parallel()
 			options := NewClusterOptions(3, 3)
-			options.Executable = planted.BuildExecutable(t, slowDisk, bug.Bug)
+			options.Executable = planted.BuildExecutable(t, append(removedGuards[bug.Name], slowDisk, bug.Bug)...)
 			for seed := uint64(1); seed <= *plantedFlag; seed++ {
 				running, err := cluster.Start(t.Context(), options)
 				testutil.RequireNoError(t, err)

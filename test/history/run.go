@@ -180,6 +180,7 @@ func (n *injector) injectFaults(options Options) {
 			options.Logf("%7.3f s: %s, with the brokers in the order %v", start.Seconds(), name, n.shuffled)
 			faults[name](n)
 			n.history.Faults = append(n.history.Faults, Interval{name, start, n.readClock()})
+			n.requireWritesOnceHealthy()
 			n.waitUntilRepaired()
 			if n.err != nil {
 				n.err = fmt.Errorf("fault %s: %w", name, n.err)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/health"
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/load/cluster"
@@ -19,6 +20,8 @@ const (
 	// it detects a lack of progress and does not measure speed.
 	recoveryTimeout = 90 * time.Second
 	probeTimeout    = 5 * time.Second
+	// healthyWriteTimeout covers the handovers that follow a fault, and is far below recoveryTimeout.
+	healthyWriteTimeout = 20 * time.Second
 )
 
 // waitUntil polls probe until it returns nil, and otherwise sets n.err.
@@ -50,6 +53,22 @@ func (n *injector) waitForWrites(excluded nodes) {
 			}
 			return nil
 		})
+	}
+}
+
+// requireWritesOnceHealthy sets n.err unless deposits commit as soon as `chunkpay status` would exit with 0.
+func (n *injector) requireWritesOnceHealthy() {
+	n.waitUntil("the status is not critical", func(ctx context.Context) error {
+		report, err := (&health.Monitor{Directory: n.cluster.Config.Directory}).Observe(ctx)
+		if err == nil && report.Level == health.Critical {
+			return errors.New(report.Summary())
+		}
+		return err
+	})
+	healthyAt := time.Now()
+	n.waitForWrites(nil)
+	if elapsed := time.Since(healthyAt); n.err == nil && elapsed > healthyWriteTimeout {
+		n.err = fmt.Errorf("deposits took %v after a status that was not critical, expected at most %v", elapsed, healthyWriteTimeout)
 	}
 }
 
