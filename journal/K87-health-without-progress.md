@@ -28,3 +28,6 @@
 **Tests.** `TestLeaderReportsWritesThatDoNotComplete`, `TestFollowerReportsItsLag`, `TestShardWhoseLeaderCompletesNoWriteIsNotServing` and `TestJudgementUsesEveryAnswer` cover the parts, and
 `deploy/alerts_test.yml` the alert. `TestCommandsDoNotTrustAnIsolatedBroker` and `TestBrokerWithAnUnreadLogRefusesOnlyAdminWrites` run real processes. `stuck-follower-looks-healthy.sh`,
 `full-disks-status-ok.sh`, `log-reader-stalled.sh` and `status-trusts-isolated-broker.sh` exit with 0.
+
+**Later check.** Three real brokers on ext4 images had each of 25 combinations of full, frozen, stopped and rebooted disks. `status` exited with 0 in exactly those six in which deposits committed.
+The history checker requires after each fault that deposits commit once the status is not critical.

@@ -60,11 +60,9 @@ func TestFaultTestsHaveTheirOriginalLimits(t *testing.T) {
 }
 
 func TestContinuousIntegrationRunsTheOptionalHistoryTests(t *testing.T) {
-	var violation error
-	for _, name := range []string{"TestCampaign", "TestRestoreOfUnevenArchives"} {
+	for _, name := range []string{"TestCampaign", "TestRestoreOfUnevenArchives", "TestPlantedBugsAreCaught"} {
 		if !strings.Contains(readFile(".ci/run"), name) {
-			violation = errors.Join(violation, fmt.Errorf(".ci/run does not run %s", name))
+			t.Errorf(".ci/run does not run %s", name)
 		}
 	}
-	testutil.ExpectBug(t, "K94", violation)
 }
