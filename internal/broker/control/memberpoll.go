@@ -167,4 +167,3 @@ func (c *Service) finishUpgrade(ctx context.Context) error {
 	}
 	return nil
 }
-
