@@ -325,3 +325,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K177: Shaka played a stitcher's video through MPD chaining](K177-mpd-chaining.md)
 - [K178: a stitched advert broke a page's premium limit in DASH](K178-stitched-advert-breaks-premium-limit.md)
 - [K184: an audit dated the ledger by an unconfirmed clock](K184-audit-dated-by-unconfirmed-clock.md)
+- [K185: A pending correction was taken from a later deposit](K185-correction-takes-later-deposit.md)

@@ -50,7 +50,7 @@ func (s *Shard) expirePromo(*op.ExpirePromo, *Result) protocol.Code {
 		lot := &s.lots.editRow(&s.versions, heap.Pop(&s.expiries).(expiry).lotIndex).value
 		row := s.accounts.editRow(&s.versions, lot.accountIndex)
 		if lot.isDue = 1; lot.remaining > 0 {
-			s.prepareDueLot(row, payword.Promo, lot.expiresAt)
+			s.prepareDueLot(row, payword.Promo, lot.expiresAt, true)
 		}
 		s.collectLots(row, payword.Promo, 0)
 	}

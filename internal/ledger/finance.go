@@ -74,7 +74,9 @@ func (s *Shard) reclaimDeposits(operation op.Referenced, record depositRecord, c
 		if record.class == payword.Promo {
 			s.reduceExpiringLots(funds, amount, func(lot *lot) bool { return lot.isDue == 0 })
 		}
-		s.prepareDueLot(row, record.class, math.MaxInt64)
+		deposits := funds.getDeposits(&row.value, record.class)
+		mayWait := min(amount, deposits-s.sumDueLots(funds, record.class)) > max(0, deposits-funds.getEscrow(&row.value, record.class))
+		s.prepareDueLot(row, record.class, math.MaxInt64, mayWait || record.class == payword.Promo)
 		if cause == causeLowering {
 			s.recordBillingOperation(accountIndex, record.class, billingLowering, record.requested, reference)
 		} else if history := s.updateBillingHistory(accountIndex, record.class); history != nil {

@@ -179,16 +179,17 @@ func (s *Shard) useUnclaimedDeposits(row *accountRow, class payword.Class, amoun
 	s.recordLaterUse(row, class, max(0, used-outsideEscrow))
 }
 
-// recordSettlement updates the funds for a chain of which tokens worth consumed were redeemed.
-func (s *Shard) recordSettlement(row *accountRow, record *escrowRecord, consumed int64) {
+// recordSettlement updates the funds for a chain of which tokens worth consumed were redeemed. It returns the refund that waiting corrections may take.
+func (s *Shard) recordSettlement(row *accountRow, record *escrowRecord, consumed int64) int64 {
 	funds := s.editFunds(row)
 	if record.class == payword.Promo {
 		funds.promoEscrow -= record.value()
 	}
-	isLater := s.chargeSettledChain(row, funds, record, consumed)
+	refund, isLater := s.chargeSettledChain(row, funds, record, consumed)
 	if record.class == payword.Promo {
 		s.reduceExpiringLots(funds, consumed, func(lot *lot) bool { return !isLater || lot.isDue == 0 && !s.isOverdue(lot) })
 	}
+	return refund
 }
 
 // listLots yields the account's lots of class for writing, in order, with their numbers.
@@ -250,14 +251,22 @@ func (s *Shard) internOperator() uint32 {
 // takes what it can of the lots that are due. The lot with newNumber, unless that
 // is 0, belongs to the current operation.
 func (s *Shard) collectLots(row *accountRow, class payword.Class, newNumber uint32) {
+	s.collectLotsWithRefund(row, class, newNumber, 0)
+}
+
+// collectLotsWithRefund is collectLots after an earlier chain has refunded refund. From op.Version4, a waiting
+// correction takes only that, and so no later deposit. It returns what the corrections have left of refund.
+func (s *Shard) collectLotsWithRefund(row *accountRow, class payword.Class, newNumber uint32, refund int64) int64 {
 	account := &row.value
 	if !account.tracksClass(class) {
-		return
+		return refund
 	}
 	funds := s.editFunds(row)
 	funds.addDeposits(class, min(0, funds.getHoldings(account, class)-funds.getDeposits(account, class)))
 	// expiringSum and dueSum are the remainders of the preceding expiring lots and corrections.
 	var expiringSum, dueSum int64
+	// unawaitedEscrow is the earlier escrow that no preceding correction awaits.
+	unawaitedEscrow := s.readEarlierEscrow(row, funds, class)
 	for number, lotRow := range s.listLots(funds, class) {
 		lot := &lotRow.value
 		deposits, start := funds.getDeposits(account, class), max(expiringSum, s.readEarlierEscrow(row, funds, class))
@@ -272,6 +281,11 @@ func (s *Shard) collectLots(row *accountRow, class payword.Class, newNumber uint
 			}
 			shortfall = max(0, lot.remaining-unclaimed)
 			amount = max(0, min(lot.remaining-shortfall, deposits-start, *account.available.Of(class)))
+			if s.version >= op.Version4 && lot.cause != causeChargeback && number != newNumber {
+				amount = min(amount, refund)
+				shortfall = max(shortfall, lot.remaining-amount-unawaitedEscrow)
+				refund, unawaitedEscrow = refund-amount, unawaitedEscrow-(lot.remaining-shortfall-amount)
+			}
 			dueSum += lot.remaining - shortfall - amount
 		}
 		*account.available.Of(class) -= amount
@@ -279,6 +293,7 @@ func (s *Shard) collectLots(row *accountRow, class payword.Class, newNumber uint
 		s.recordLotDebit(row, lotRow, amount, shortfall, number == newNumber)
 	}
 	s.unlinkEmptyLots(account, funds)
+	return refund
 }
 
 // recordLotDebit records that amount was taken from a lot, and that shortfall never will be.

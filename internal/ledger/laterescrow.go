@@ -7,12 +7,11 @@ import (
 
 // From op.Version4, a chain that is opened while a lot waits for escrow is funded by other credit. It
 // carries a tag, so that its tokens do not use the lot up, and its escrow does not delay the lot.
-// Allowance needs none, because an account has no other allowance while a lot waits.
 
 // maxEscrowTag is the highest value of the upper bits of escrowRecord.payeeBucket.
 const maxEscrowTag = 0xff >> escrowTagShift
 
-// laterEscrow is keyed by account ID.
+// laterEscrow is keyed by account ID. Allowance uses cash in a second row, which is keyed by buildHistoryKey.
 type laterEscrow struct{ promo, cash laterFunds }
 
 // laterFunds is what an account has done in one class while a lot waited.
@@ -36,9 +35,16 @@ func (e *laterEscrow) selectClass(class payword.Class) *laterFunds {
 
 func (f *laterFunds) computeTag() uint8 { return uint8(f.epoch%maxEscrowTag) + 1 }
 
+func buildLaterKey(row *accountRow, class payword.Class) *[16]byte {
+	if class == payword.Allowance {
+		return buildHistoryKey(row, class)
+	}
+	return &row.key
+}
+
 // findLaterFunds returns those of class for writing, or nil.
 func (s *Shard) findLaterFunds(row *accountRow, class payword.Class) *laterFunds {
-	if index, found := s.laterEscrows.findRow(&row.key); found && class != payword.Allowance {
+	if index, found := s.laterEscrows.findRow(buildLaterKey(row, class)); found {
 		return s.laterEscrows.editRow(&s.versions, index).value.selectClass(class)
 	}
 	return nil
@@ -55,8 +61,8 @@ func (s *Shard) hasWaitingLot(row *accountRow, class payword.Class) bool {
 
 // tagLaterChain tags the new chain of record, whose payer has flagHasLots, if a lot of its class waits or is overdue.
 func (s *Shard) tagLaterChain(row *accountRow, record *escrowRecord) {
-	if s.version >= op.Version4 && record.class != payword.Allowance && s.hasWaitingLot(row, record.class) {
-		later := s.laterEscrows.ensureValue(&s.versions, &row.key).selectClass(record.class)
+	if s.version >= op.Version4 && s.hasWaitingLot(row, record.class) {
+		later := s.laterEscrows.ensureValue(&s.versions, buildLaterKey(row, record.class)).selectClass(record.class)
 		if later.escrow == 0 {
 			later.taggedAt = s.entry.wallMillis / 1000
 		}
@@ -75,13 +81,14 @@ func (s *Shard) recordLaterUse(row *accountRow, class payword.Class, amount int6
 	}
 }
 
-// chargeSettledChain lowers the deposits by the consumed part of the chain of record. It reports whether the chain has the current tag.
-func (s *Shard) chargeSettledChain(row *accountRow, funds *funds, record *escrowRecord, consumed int64) (isLater bool) {
+// chargeSettledChain lowers the deposits by the consumed part of the chain of record. It reports whether the chain has the current tag,
+// and otherwise returns what the chain has left of the deposits that may have funded it.
+func (s *Shard) chargeSettledChain(row *accountRow, funds *funds, record *escrowRecord, consumed int64) (refund int64, isLater bool) {
 	class, later := record.class, s.findLaterFunds(row, record.class)
 	if later != nil && record.payeeBucket>>escrowTagShift == later.computeTag() {
 		later.escrow = max(0, later.escrow-record.value()) // A tag recurs after maxEscrowTag epochs.
 		s.useUnclaimedDeposits(row, class, consumed)
-		return true
+		return 0, true
 	}
 	if later != nil && later.use > 0 {
 		var awaited int64
@@ -96,14 +103,14 @@ func (s *Shard) chargeSettledChain(row *accountRow, funds *funds, record *escrow
 		}
 	}
 	funds.addDeposits(class, -consumed)
-	return false
+	return record.value() - consumed, false
 }
 
 // prepareDueLot runs before a further lot of class becomes due as of dueAt, in Unix seconds, for which all use and the chains before then are earlier.
-// Cash keeps its tags: a lot of it waits only while all deposits are in escrow, so they fund no tagged chain.
-func (s *Shard) prepareDueLot(row *accountRow, class payword.Class, dueAt int64) {
+// The chains keep their tags unless that lot mayWait for them.
+func (s *Shard) prepareDueLot(row *accountRow, class payword.Class, dueAt int64, mayWait bool) {
 	if later := s.findLaterFunds(row, class); later != nil {
-		if later.use = 0; class == payword.Promo && later.escrow > 0 && later.taggedAt < dueAt {
+		if later.use = 0; mayWait && later.escrow > 0 && later.taggedAt < dueAt {
 			later.escrow, later.epoch = 0, later.epoch+1
 		}
 	}

@@ -251,19 +251,20 @@ func (s *Shard) settleChain(payeeShard uint16, issued *issuedChains, sequence ui
 			Chain: s.identifyIssued(payeeShard, issued, sequence),
 		})
 	}
-	if row.value.tracksClass(record.class) {
-		s.recordSettlement(row, &record, consumed)
+	var awaitedRefund int64
+	if row.value.tracksClass(record.class) || record.payeeBucket>>escrowTagShift != 0 {
+		awaitedRefund = s.recordSettlement(row, &record, consumed)
 	}
 	if row.value.flags&flagInDebt != 0 && s.version >= op.Version4 {
 		// The lots that wait for this refund have it before the debt.
 		available := row.value.available.Of(record.class)
 		before := *available
 		*available += refund
-		s.collectLots(row, record.class, 0)
+		awaitedRefund = s.collectLotsWithRefund(row, record.class, 0, awaitedRefund)
 		refund, *available = max(0, *available-before), min(*available, before)
 	}
 	s.addCredit(row, record.class, refund)
-	s.collectLots(row, record.class, 0)
+	s.collectLotsWithRefund(row, record.class, 0, awaitedRefund)
 }
 
 func (s *state) identifyIssued(payeeShard uint16, issued *issuedChains, sequence uint64) payword.ChainID {

@@ -1,0 +1,61 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+func TestWaitingCorrectionTakesNoLaterDeposit(t *testing.T) {
+	for _, class := range Classes {
+		for tokenCount := range uint16(3) {
+			for _, laterChain := range []string{"none", "settles first", "settles last"} {
+				t.Run(fmt.Sprint(class, "/", tokenCount, "/", laterChain), func(t *testing.T) {
+					a := newOracleAccount(newOracleFixture(t), 0)
+					a.fundAccount(a.account, class, 100)
+					earlier := a.escrowAmount(50, 2)
+					correction := &op.Adjust{Account: a.account, Reference: a.makeReference(), Class: class, Amount: -100}
+					a.applyOperation(correction)
+					a.fundAccount(a.account, class, 500)
+					var later payword.Terms
+					var expected protocol.Balance
+					if *selectClass(&expected, class) = 500; laterChain != "none" {
+						later = a.escrowAmount(200, 2)
+						*selectClass(&expected, class) -= 200
+					}
+					if restoreShard(t, a.shards[0], encodeSnapshot(t, a.shards[0].Snapshot())); laterChain == "settles first" {
+						a.redeemChain(later, 1, true)
+					}
+					a.expectReclaim(correction, 0, op.Reclaim{Pending: 100})
+					a.redeemChain(earlier, tokenCount, true)
+					used := 50 * int64(tokenCount)
+					if a.expectReclaim(correction, used-100, op.Reclaim{Shortfall: used}); laterChain == "settles last" {
+						a.redeemChain(later, 1, true)
+					}
+					expectEqual(t, "balance", a.getBalance(a.account), expected)
+					if funds := a.shards[0].findLaterFunds(&accountRow{key: a.account}, class); funds != nil {
+						expectEqual(t, "tagged escrow", funds.escrow, 0)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestSecondCorrectionAwaitsTheChainOfALaterDeposit(t *testing.T) {
+	for _, class := range Classes {
+		a := newOracleAccount(newOracleFixture(t), 0)
+		var chains []payword.Terms
+		for range 2 {
+			a.fundAccount(a.account, class, 100)
+			chains = append(chains, a.escrowAmount(100, 1))
+			a.expectReclaim(&op.Adjust{Account: a.account, Reference: a.makeReference(), Class: class, Amount: -100}, 0, op.Reclaim{Pending: 100})
+		}
+		a.redeemChain(chains[1], 0, true)
+		a.redeemChain(chains[0], 0, true)
+		expectEqual(t, fmt.Sprint("balance of ", class), a.getBalance(a.account), protocol.Balance{})
+	}
+}

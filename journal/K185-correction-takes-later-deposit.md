@@ -1,0 +1,17 @@
+# K185: A pending correction was taken from a later deposit
+
+**Found by** a tester, which is a model, in plain use.
+
+**Symptom.** A correction waited for 100,000 in a chain whose payee had redeemed all but 100. The viewer paid in 500,000, and the correction took its 100,000 from that at once.
+Had the chain settled first, 99,900 would have been a shortfall. An allowance that was bought after a cancellation lost the same way.
+
+**Cause.** A lot took any deposits beyond the escrow, whenever they had been made.
+
+**Fix.** From ledger version 4, a waiting correction takes only the refunds of the chains that preceded it. What those can no longer refund is its shortfall. Chains of allowance
+now get the tag of later chains too, because a later top-up can fund one while a lot waits. A chargeback still takes from a later deposit, since the account owes it either way.
+
+If a second correction has to wait for a later chain, all open chains count as earlier than both, as they already did for promo.
+
+**Failed attempt.** Limiting the lot to the refund alone lost a correction whose deposits had been refunded by one chain while earnings paid for a spend. Tokens that are charged to other credit count as refunded.
+
+**Tests.** `TestWaitingCorrectionTakesNoLaterDeposit`, for each class and with a later chain, and `TestSecondCorrectionAwaitsTheChainOfALaterDeposit`.
