@@ -326,3 +326,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K178: a stitched advert broke a page's premium limit in DASH](K178-stitched-advert-breaks-premium-limit.md)
 - [K184: an audit dated the ledger by an unconfirmed clock](K184-audit-dated-by-unconfirmed-clock.md)
 - [K185: A pending correction was taken from a later deposit](K185-correction-takes-later-deposit.md)
+- [K186: a stitcher played media from any host through `watch`, with `bandwidth="http:"`](K186-bandwidth-as-a-scheme.md)
+- [K187: a viewer without premium could not play a stitched HLS title in `watch`](K187-stitched-premium-playlist.md)
+- [K188: after a restart of `watch`, stitched files under a `--base-url` got status 404](K188-base-url-after-a-restart.md)
+- [K189: one `chunkpay spend` with the wrong login token blocked the account's later ones](K189-spend-wallet-kept-the-wrong-account.md)
+- [K190: a steering server could get a host past `watch` in another JSON type](K190-steering-field-types.md)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/admin/depositcsv"
+	"github.com/novellastream/chunkpay/internal/viewer/watch"
 )
 
 const spendTimeout = 15 * time.Second
@@ -57,7 +58,7 @@ func newSpendCommand() *cobra.Command {
 
 // spendCash keeps the spend in the wallet until its result has been printed.
 func spendCash(command *cobra.Command, viewerConfig client.Config, purpose client.Purpose, amount int64) (err error) {
-	viewerConfig.KeepSpendResult = true
+	viewerConfig.KeepSpendResult, viewerConfig.Wallet = true, watch.ReusableStore{Store: viewerConfig.Wallet}
 	viewer, err := client.New(viewerConfig)
 	if err != nil {
 		return err
@@ -69,7 +70,9 @@ func spendCash(command *cobra.Command, viewerConfig client.Config, purpose clien
 			command.PrintErrln("The spend is acknowledged, but the wallet did not close:", closeErr)
 		}
 	}()
-	if err := viewer.WaitConnected(ctx); err != nil {
+	if err := viewer.WaitConnected(ctx); errors.Is(err, client.ErrWalletAccount) {
+		return fmt.Errorf("nothing was spent, because a spend of another account is pending; repeat that command with its login token first: %w", err)
+	} else if err != nil {
 		return fmt.Errorf("connect to a gateway (nothing was spent): %w", err)
 	}
 	spent, err := spendOrResume(ctx, command, viewer, purpose, amount)

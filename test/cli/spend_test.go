@@ -67,6 +67,12 @@ func TestRepeatedSpendCommandPaysOnce(t *testing.T) {
 	s, directoryFlag := shell{t, t.TempDir()}, " --dir "+settings.Directory
 	s.expectSuccess("deposit alice 1000000"+directoryFlag, "Credited")
 
+	// A refused spend with another account's token leaves nothing that binds the wallet to that account.
+	otherToken := testutil.Must(testutil.Must(settings.LoadLoginIssuer()).IssueToken("bob", time.Hour, auth.Claims{}))
+	s.expectFailure("spend alice 300000 --on quality --login-token "+otherToken+directoryFlag, "insufficient_funds")
+	s.expectSuccess("deposit alice 100000"+directoryFlag, "Credited")
+	s.expectSuccess("spend alice 100000 --on quality"+directoryFlag, "Premium quality lasts until")
+
 	// A script that repeats the command until it succeeds must stop here.
 	interruptSpend(t, settings, 300_000)
 	s.expectSuccess("spend alice 300000 --on quality"+directoryFlag, "Premium quality lasts until")

@@ -2,6 +2,7 @@ package playlist
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"net/url"
 	"regexp"
@@ -28,7 +29,7 @@ const MinRangeSize = 64
 const (
 	// plainCharacter cannot start a scheme, a host, an escape or an XML entity.
 	plainCharacter = `[\pL\pN\pM_.~%=,;+@!*'()\[\]-]`
-	// templateIdentifier expands to digits, to "$" or to an ID.
+	// templateIdentifier expands to a numberValue, to "$" or to an ID.
 	templateIdentifier = `\$(RepresentationID|(Number|SubNumber|Time|Bandwidth)(%\d*d)?)?\$`
 	segmentElement     = `(` + plainCharacter + `|` + templateIdentifier + `)`
 )
@@ -40,59 +41,99 @@ var (
 	relativePattern = regexp.MustCompile(`^($|\?|` + segmentElement + `(` + segmentElement + `| )*($|[/?]))`)
 
 	rangeSizePattern = regexp.MustCompile(`(?i)BYTERANGE\s*[:=]\s*"?(\d*)`)
+	attributePattern = regexp.MustCompile(`([\w.-]+)=("[^"]*"|[^",\s]*)`)
 	uriNamePattern   = regexp.MustCompile(`(?i)[:,\s]URI\s*=`)
 )
 
-// plainTags are the tags without a URI that a restricted playlist keeps: those of the standard, and common advert cues.
-var plainTags = strings.Fields(`#EXTM3U #EXTINF #EXT-X-VERSION #EXT-X-INDEPENDENT-SEGMENTS #EXT-X-START #EXT-X-DEFINE #EXT-X-TARGETDURATION
-	#EXT-X-MEDIA-SEQUENCE #EXT-X-DISCONTINUITY-SEQUENCE #EXT-X-ENDLIST #EXT-X-PLAYLIST-TYPE #EXT-X-I-FRAMES-ONLY #EXT-X-PART-INF #EXT-X-SERVER-CONTROL
-	#EXT-X-BYTERANGE #EXT-X-DISCONTINUITY #EXT-X-PROGRAM-DATE-TIME #EXT-X-GAP #EXT-X-BITRATE #EXT-X-SKIP #EXT-X-STREAM-INF #EXT-X-ALLOW-CACHE
-	#EXT-X-IMAGES-ONLY #EXT-X-TILES #EXT-X-CUE #EXT-X-CUE-OUT #EXT-X-CUE-OUT-CONT #EXT-X-CUE-SPAN #EXT-X-CUE-IN #EXT-X-ASSET #EXT-X-SCTE35
-	#EXT-X-SPLICEPOINT-SCTE35 #EXT-OATCLS-SCTE35`)
-
 var rangeTags = []string{"#EXT-X-BYTERANGE", "#EXT-X-MAP", "#EXT-X-PART"}
 
-// Apply writes a playlist or an MPD again, with only the tags or elements that it knows. It fails if a
+// Apply writes a playlist or an MPD again, with only the listed tags, elements and attributes. It fails if a
 // URL other than that of a key could leave both the document's own host and the allowed ones.
 // data must come from a Document that has passed CheckUnambiguous.
 func (r Restriction) Apply(data []byte) ([]byte, error) {
 	if !bytes.HasPrefix(bytes.TrimSpace(data), []byte("#")) {
 		return r.restrictMPD(data)
 	}
-	document, err := parseHLS(r.Name, data, Environment{})
+	var output bytes.Buffer
+	lineNumbers := []int{0} // It maps a line of output to that of data.
+	for index, line := range strings.Split(string(data), "\n") {
+		line, err := restrictLine(strings.TrimSpace(line))
+		if err != nil {
+			return nil, fmt.Errorf("%s:%d: %w", r.Name, index+1, err)
+		}
+		if line != "" {
+			output.WriteString(line + "\n")
+			lineNumbers = append(lineNumbers, index+1)
+		}
+	}
+	// The URIs are checked in the text that the player gets.
+	document, err := parseHLS(r.Name, output.Bytes(), Environment{})
 	if err != nil {
 		return nil, err
 	}
-	lines := document.hls.lines
 	for index, site := range document.hls.sites {
 		reference := &document.References[index]
-		if size := len(lines[reference.Line-1]); size > maxURILineSize && reference.Role.IsMedia() {
-			return nil, fmt.Errorf("%s:%d: the line has %d bytes after its rewrite, expected at most %d", r.Name, reference.Line, size, maxURILineSize)
+		if size := len(document.hls.lines[reference.Line-1]); size > maxURILineSize && reference.Role.IsMedia() {
+			return nil, fmt.Errorf("%s:%d: the line has %d bytes after its rewrite, expected at most %d", r.Name, lineNumbers[reference.Line], size, maxURILineSize)
 		}
 		if reference.Role != Key && !r.isAllowed(site.text) {
-			return nil, r.newURLError(reference.Line, site.text)
+			return nil, r.newURLError(lineNumbers[reference.Line], site.text)
 		}
-	}
-	var output bytes.Buffer
-	for index, line := range lines {
-		tag, _, _ := strings.Cut(line, ":")
-		isPlainTag := slices.Contains(plainTags, tag)
-		if line == "" || line[0] == '#' && !isPlainTag && uriAttributes[tag] == nil {
-			continue
-		}
-		// A player may search for a tag anywhere in the text, or look for a URI in any attribute list.
-		if strings.Contains(line[1:], "#EXT") || isPlainTag && uriNamePattern.MatchString(line) || tag == "#EXT-X-DEFINE" && !tagPattern.MatchString(line) {
-			return nil, fmt.Errorf("%s:%d: the line contains a second tag, an unexpected URI attribute or a malformed variable", r.Name, index+1)
-		}
-		for _, match := range rangeSizePattern.FindAllStringSubmatch(line, -1) {
-			size, err := strconv.ParseInt(match[1], 10, 64)
-			if slices.Contains(rangeTags, tag) && (err != nil || size < MinRangeSize) {
-				return nil, fmt.Errorf("%s:%d: the byte range has the length %q, expected at least %d", r.Name, index+1, match[1], MinRangeSize)
-			}
-		}
-		output.WriteString(line + "\n")
 	}
 	return output.Bytes(), nil
+}
+
+// restrictLine returns what is listed of a line of a playlist, which may be nothing.
+func restrictLine(line string) (string, error) {
+	tag, value, _ := strings.Cut(line, ":")
+	hasAttributes := slices.Contains(attributeTags, tag) || uriAttributes[tag] != nil
+	if line == "" || line[0] == '#' && !hasAttributes && !slices.Contains(valueTags, tag) && !slices.Contains(cueTags, tag) {
+		return "", nil
+	}
+	// A player may search for a tag anywhere in the text, or look for a URI in any attribute list.
+	if strings.Contains(line[1:], "#EXT") || line[0] == '#' && uriAttributes[tag] == nil && uriNamePattern.MatchString(line) || tag == "#EXT-X-DEFINE" && !tagPattern.MatchString(line) {
+		return "", errors.New("the line contains a second tag, an unexpected URI attribute or a malformed variable")
+	}
+	for _, match := range rangeSizePattern.FindAllStringSubmatch(line, -1) {
+		size, err := strconv.ParseInt(match[1], 10, 64)
+		if slices.Contains(rangeTags, tag) && (err != nil || size < MinRangeSize) {
+			return "", fmt.Errorf("the byte range has the length %q, expected at least %d", match[1], MinRangeSize)
+		}
+	}
+	switch duration, title, _ := strings.Cut(value, ","); {
+	case hasAttributes:
+		attributeList, err := restrictAttributes(tag, value)
+		return tag + ":" + attributeList, err
+	case tag == "#EXTINF" && !isPlainText(title):
+		return tag + ":" + duration + ",", nil
+	case tag != "#EXTINF" && slices.Contains(valueTags, tag) && !isPlainText(value), slices.Contains(cueTags, tag) && strings.Contains(value, "://"):
+		return "", nil
+	}
+	return line, nil
+}
+
+// restrictAttributes returns the listed attributes of tag, in the syntax of tagPattern.
+func restrictAttributes(tag, attributeList string) (string, error) {
+	var kept []string
+	isSeen := map[string]bool{}
+	for _, match := range attributePattern.FindAllStringSubmatch(attributeList, -1) {
+		name, value := match[1], strings.Trim(match[2], `"`)
+		selected := hlsAttributeTypes[name]
+		if slices.ContainsFunc(uriAttributes[tag], func(attribute uriAttribute) bool { return attribute.name == name }) {
+			selected = urlValue
+		} else if tag == "#EXT-X-DATERANGE" && strings.HasPrefix(name, "X-") && !strings.Contains(value, "{$") {
+			selected = plainValue
+		}
+		if selected == unknownValue || selected == plainValue && !isPlainText(value) {
+			continue
+		}
+		// Players differ in which of two they take, and ffmpeg takes a backslash before a quote for an escape.
+		if isSeen[name] || strings.HasSuffix(value, `\`) {
+			return "", fmt.Errorf("attribute %s is repeated, or ends with a backslash", name)
+		}
+		isSeen[name], kept = true, append(kept, match[0])
+	}
+	return strings.Join(kept, ","), nil
 }
 
 func (r Restriction) isAllowed(text string) bool {

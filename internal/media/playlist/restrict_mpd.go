@@ -9,33 +9,17 @@ import (
 	"strings"
 )
 
-var (
-	// structuralElements and descriptorElements are the elements that a restricted MPD keeps.
-	structuralElements = append(strings.Fields(`MPD ContentComponent SubRepresentation Preselection Subset SegmentTimeline S RepresentationIndex
-		BitstreamSwitching ContentSteering Switching RandomAccess Resync`), urlElements...)
-	// The children of descriptorElements belong to other schemas, such as those of DRM systems and advert cues.
-	descriptorElements = strings.Fields(`ContentProtection EventStream InbandEventStream EssentialProperty SupplementalProperty Role Accessibility Rating
-		Viewpoint FramePacking AudioChannelConfiguration OutputProtection AssetIdentifier Label GroupLabel ProgramInformation ServiceDescription
-		ProducerReferenceTime UTCTiming`)
-
-	// urlAttributes and eventURLAttributes are in lower case. An event can name another MPD, which interrupts this one.
-	urlAttributes      = []string{"media", "initialization", "index", "sourceurl", "bitstreamswitching", "href", "base"}
-	eventURLAttributes = []string{"uri", "url"}
-	// identifierAttributes can have the form of a URL, but no player loads them.
-	identifierAttributes = []string{"xmlns", "schemaLocation", "profiles", "id", "serviceLocation", "defaultServiceLocation"}
-)
+// unsupportedProperty replaces an EssentialProperty of an unlisted scheme, so that a player skips its parent as it must for any that it does not know.
+const unsupportedProperty = `<EssentialProperty schemeIdUri="urn:chunkpay:unsupported"/>`
 
 type mpdRestrictor struct {
 	Restriction
 	output bytes.Buffer
-	// hasLeadingID is set if a Representation's ID is part of the first path segment of some URL.
-	hasLeadingID bool
-	// idErr describes the first ID that is unsafe in that position.
-	idErr error
+	// leadingSegments joins the first path segments of the relative URLs.
+	leadingSegments strings.Builder
+	// identifierErrs describes, for a template identifier, the first Representation whose value is unsafe in such a segment.
+	identifierErrs map[string]error
 }
-
-// elementScope says which kinds of element contain the current one.
-type elementScope struct{ isInDescriptor, isInEventStream bool }
 
 // restrictMPD writes only elements, attributes and text, in UTF-8. So the player's parser sees no
 // other encoding, comment, CDATA section or processing instruction that it could read differently.
@@ -44,38 +28,58 @@ func (r Restriction) restrictMPD(data []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	restrictor := &mpdRestrictor{Restriction: r}
+	restrictor := &mpdRestrictor{Restriction: r, identifierErrs: map[string]error{}}
 	if bytes.HasPrefix(data, []byte("<?xml")) {
 		restrictor.output.WriteString(xml.Header)
 	}
-	if err := restrictor.writeElement(root, elementScope{}); err != nil {
+	if err := restrictor.writeElement(root, ""); err != nil {
 		return nil, err
 	}
-	if restrictor.hasLeadingID && restrictor.idErr != nil {
-		return nil, restrictor.idErr
+	for identifier, err := range restrictor.identifierErrs {
+		if strings.Contains(restrictor.leadingSegments.String(), "$"+identifier) {
+			return nil, err
+		}
 	}
 	return restrictor.output.Bytes(), nil
 }
 
-func (r *mpdRestrictor) writeElement(e *element, scope elementScope) error {
-	isDescriptor := scope.isInDescriptor || slices.Contains(descriptorElements, e.Name.Local)
-	if !isDescriptor && !slices.Contains(structuralElements, e.Name.Local) {
+// writeElement writes what is listed of e. eventScheme is that of the enclosing EventStream, or "".
+func (r *mpdRestrictor) writeElement(e *element, eventScheme string) error {
+	name := e.Name.Local
+	if !isKnownElement(name) || name == "Event" && eventScheme == "" {
 		return nil
 	}
-	scope = elementScope{isInDescriptor: isDescriptor, isInEventStream: scope.isInEventStream || e.Name.Local == "EventStream"}
-	tag, err := r.restrictTag(e, scope)
-	if err != nil && isDescriptor {
+	if pattern := schemePatterns[name]; pattern != nil && !hasAttribute(e, "schemeIdUri", pattern.MatchString) {
+		if name == "EssentialProperty" {
+			r.output.WriteString(unsupportedProperty)
+		}
+		return nil
+	}
+	tag, err := r.restrictTag(e, strings.Contains(eventScheme, "alternativeMPD"))
+	if err != nil && !slices.Contains(structuralElements, name) {
 		return nil // The title plays without it.
 	} else if err != nil {
 		return err
 	}
-	isEmpty := e.text == "" && e.children == nil
+	if name == "EventStream" {
+		eventScheme = e.getAttribute("schemeIdUri")
+	}
+	var text string
+	// An earlier draft had the URL of an alternative MPD in the text of its event.
+	if hasURLText(e) || slices.Contains(textElements, name) && !strings.Contains(eventScheme, "alternativeMPD") {
+		text = e.text
+	}
+	isEmpty := text == "" && e.children == nil
 	if writeStartTag(&r.output, tag, isEmpty); isEmpty {
 		return nil
 	}
-	writeEscaped(&r.output, e.text)
+	writeEscaped(&r.output, text)
 	for _, child := range e.children {
-		if err := r.writeElement(child, scope); err != nil {
+		// Some players join the text of all descendants.
+		if hasURLText(e) {
+			break
+		}
+		if err := r.writeElement(child, eventScheme); err != nil {
 			return err
 		}
 	}
@@ -83,23 +87,45 @@ func (r *mpdRestrictor) writeElement(e *element, scope elementScope) error {
 	return nil
 }
 
-// restrictTag checks the URLs of e, and returns its start tag without the unknown attributes that hold one.
-func (r *mpdRestrictor) restrictTag(e *element, scope elementScope) (xml.StartElement, error) {
+func hasURLText(e *element) bool {
+	return e.Name.Local == "BaseURL" || e.Name.Local == "ContentSteering"
+}
+
+// hasAttribute reports whether e has the attribute name, and all with that local name satisfy isValid.
+func hasAttribute(e *element, name string, isValid func(string) bool) bool {
+	return slices.ContainsFunc(e.Attr, func(attribute xml.Attr) bool { return attribute.Name == xml.Name{Local: name} }) &&
+		!slices.ContainsFunc(e.Attr, func(attribute xml.Attr) bool { return attribute.Name.Local == name && !isValid(attribute.Value) })
+}
+
+// restrictTag checks the URLs of e, and returns its start tag with the listed attributes.
+func (r *mpdRestrictor) restrictTag(e *element, isInAlternativeEvent bool) (xml.StartElement, error) {
 	tag := xml.StartElement{Name: e.Name}
 	var urls []string
-	if e.Name.Local == "BaseURL" || e.Name.Local == "ContentSteering" {
+	if hasURLText(e) {
 		urls = append(urls, e.text)
 	}
 	for _, attribute := range e.Attr {
-		switch name := strings.ToLower(attribute.Name.Local); {
-		case (name == "mediarange" || name == "range" && e.Name.Local != "RepresentationIndex" && !scope.isInDescriptor) && !isLongRange(attribute.Value):
-			return tag, fmt.Errorf("%s:%d: %s is %.80q, expected FIRST-LAST with at least %d bytes", r.Name, e.line, attribute.Name.Local, attribute.Value, MinRangeSize)
-		case attribute.Name.Space == "xmlns" && !slices.Contains(urlAttributes, name):
-		case name == "href" && strings.HasPrefix(attribute.Value, "urn:"): // It marks an empty remote element.
-		case slices.Contains(urlAttributes, name), scope.isInEventStream && slices.Contains(eventURLAttributes, name):
-			urls = append(urls, attribute.Value)
-		case !scope.isInDescriptor && strings.Contains(attribute.Value, "//") && !slices.Contains(identifierAttributes, attribute.Name.Local):
+		name := attribute.Name.Local
+		switch selected := mpdAttributeTypes[name]; {
+		case attribute.Name.Space == "xmlns":
+			if selected != unknownValue {
+				continue // A parser that ignores prefixes would take the namespace for that attribute.
+			}
+		case selected == unknownValue, selected == plainValue && !isPlainText(attribute.Value), name == "messageData" && isInAlternativeEvent:
 			continue
+		case selected == numberValue:
+			if attribute.Value = strings.TrimSpace(attribute.Value); !numberPattern.MatchString(attribute.Value) {
+				return tag, fmt.Errorf("%s:%d: %s is %.80q, expected a number", r.Name, e.line, name, attribute.Value)
+			}
+		case selected == rangeValue && e.Name.Local == "RepresentationIndex":
+			if !isPlainText(attribute.Value) {
+				continue
+			}
+		case selected == rangeValue && !isLongRange(attribute.Value):
+			return tag, fmt.Errorf("%s:%d: %s is %.80q, expected FIRST-LAST with at least %d bytes", r.Name, e.line, name, attribute.Value, MinRangeSize)
+		case name == "href" && strings.HasPrefix(attribute.Value, "urn:"): // It marks an empty remote element.
+		case selected == urlValue:
+			urls = append(urls, attribute.Value)
 		}
 		tag.Attr = append(tag.Attr, attribute)
 	}
@@ -107,12 +133,22 @@ func (r *mpdRestrictor) restrictTag(e *element, scope elementScope) (xml.StartEl
 		if !r.isAllowed(text) {
 			return tag, r.newURLError(e.line, text)
 		}
-		r.hasLeadingID = r.hasLeadingID || strings.Contains(relativePattern.FindString(text), "$RepresentationID$")
+		r.leadingSegments.WriteString(relativePattern.FindString(text))
 	}
-	if e.Name.Local == "Representation" && r.idErr == nil && !hasPlainID(e) {
-		r.idErr = fmt.Errorf("%s:%d: Representation ID %.80q starts a URL, so it must be a relative path", r.Name, e.line, e.getAttribute("id"))
+	if e.Name.Local == "Representation" {
+		r.checkIdentifier(e, "RepresentationID", "id", isPlainID)
+		// Its value has been checked, but a player could replace a missing one by nothing.
+		r.checkIdentifier(e, "Bandwidth", "bandwidth", func(string) bool { return true })
 	}
 	return tag, nil
+}
+
+// checkIdentifier records an error if the attribute that replaces a template identifier is missing or invalid.
+func (r *mpdRestrictor) checkIdentifier(representation *element, identifier, attributeName string, isValid func(string) bool) {
+	if r.identifierErrs[identifier] == nil && !hasAttribute(representation, attributeName, isValid) {
+		r.identifierErrs[identifier] = fmt.Errorf("%s:%d: $%s$ starts a URL, so the Representation's %s must be a relative path, but is %.80q",
+			r.Name, representation.line, identifier, attributeName, representation.getAttribute(attributeName))
+	}
 }
 
 func isLongRange(text string) bool {
@@ -122,12 +158,7 @@ func isLongRange(text string) bool {
 	return firstErr == nil && lastErr == nil && last+1 >= first+MinRangeSize
 }
 
-// hasPlainID reports whether the ID of a Representation keeps any URL relative whose first segment contains it.
-func hasPlainID(representation *element) bool {
-	index := slices.IndexFunc(representation.Attr, func(attribute xml.Attr) bool { return attribute.Name == xml.Name{Local: "id"} })
-	if index < 0 {
-		return false
-	}
-	id := representation.Attr[index].Value
+// isPlainID reports whether the ID of a Representation keeps any URL relative whose first segment contains it.
+func isPlainID(id string) bool {
 	return id != "" && !strings.Contains(id, "$") && relativePattern.MatchString(id)
 }

@@ -30,8 +30,10 @@ func TestRestrictedPlaylistKeepsOnlyKnownTags(t *testing.T) {
 «## A comment
 »#EXT-X-TARGETDURATION:6
 #EXT-X-KEY:METHOD=SAMPLE-AES,URI="data:text/plain;base64,`+strings.Repeat("A", 5000)+`"
-#EXT-X-DATERANGE:ID="1",CLASS="com.apple.hls.interstitial",X-ASSET-LIST="https://ads.example.com/list?a=1&b=2"
-#EXT-OATCLS-SCTE35:/DAlAAAAAAAAAP/wFAU=
+#EXT-X-DATERANGE:ID="1",CLASS="com.apple.hls.interstitial",X-ASSET-LIST="https://ads.example.com/list?a=1&b=2",X-RESUME-OFFSET=0«,X-NEXT="http://other/a.m3u8",X-OTHER="https:other"»
+#EXT-X-MAP:URI="0.mp4"«,NEXT-URI="http://other/0.mp4"»
+«#EXT-X-ASSET:NEXT="http://other/a.m3u8"
+»#EXT-OATCLS-SCTE35:/DAlAAAAAAAAAP/wFAU=
 #EXT-X-CUE-OUT:DURATION=6
 «#EXT-X-PREFETCH:http://other/0.ts
 
@@ -39,7 +41,7 @@ func TestRestrictedPlaylistKeepsOnlyKnownTags(t *testing.T) {
 https://ads.example.com/a@b/0.ts?next=http://other/
 #EXT-X-CUE-IN
 #EXT-X-DISCONTINUITY
-#EXTINF:6,
+#EXTINF:6,«http://other/0.ts»
 ../video=1/0.ts
 #EXT-X-ENDLIST
 `)
@@ -56,4 +58,20 @@ func TestRestrictedMPDKeepsOnlyKnownElements(t *testing.T) {
 		`<ContentProtection><cenc:pssh>AAAA</cenc:pssh><d:Laurl>https://licence.example.com/</d:Laurl></ContentProtection>`+
 		`<SegmentTemplate initialization="épisode 1-$RepresentationID$.mp4" media="$RepresentationID$/$Number%05d$.m4s?a=1&amp;b=c:d"/>`+
 		`<Representation id="audio_eng=128000"/><Representation id="video/avc1/1"/></AdaptationSet></Period></MPD>`)
+}
+
+func TestRestrictedMPDKeepsOnlyKnownSchemesAndAttributes(t *testing.T) {
+	const chaining = `schemeIdUri="urn:mpeg:dash:chaining:2016" value="http://other/a.mp4"`
+	requireRestricted(t, "", `<MPD« xml:base="other/" xmlns:bandwidth="http:" next="a.mpd"»>«<SupplementalProperty `+chaining+`/>»`+
+		`«<SupplementalProperty schemeIdUri="urn:mpeg:dash:srd:2014" x:`+chaining+`/><UTCTiming schemeIdUri="urn:mpeg:dash:utc:http-iso:2014" value="http://other/"/>»`+
+		`<ContentSteering>steer«<Label>@other/</Label>»</ContentSteering><Period>«<Event>http://other/a.mpd</Event>»`+
+		`«<EventStream schemeIdUri="urn:mpeg:dash:event:alternative:2022"><Event>http://other/a.mpd</Event></EventStream>»`+
+		`<EventStream schemeIdUri="urn:mpeg:dash:event:alternativeMPD:insert:2025"><Event« messageData="http://other/a.mpd"»>«http://other/a.mpd»`+
+		`<InsertPresentation url="https://ads.example.com/a.mpd" maxDuration="10"/></Event></EventStream>`+
+		`<AdaptationSet par="16:9" frameRate="30000/1001">«<InbandEventStream schemeIdUri="urn:mpeg:dash:event:2012" value="3"/>»`+
+		`<ContentProtection schemeIdUri="urn:uuid:1" cenc:default_KID="1-2">«<Next>http://other/</Next><SupplementalProperty `+chaining+`/>»</ContentProtection>`+
+		`<Accessibility schemeIdUri="urn:scte:dash:cc:cea-708:2015" value="1=lang:eng;2=lang:spa"/><Role schemeIdUri="urn:other"« value="1 https:other"»/>`+
+		`<EssentialProperty schemeIdUri="http://dashif.org/guidelines/trickmode" value="1"/></AdaptationSet></Period></MPD>`)
+	output := testutil.Must(restriction.Apply([]byte(`<MPD><EssentialProperty ` + chaining + `/></MPD>`)))
+	testutil.RequireEqual(t, "MPD", string(output), `<MPD><EssentialProperty schemeIdUri="urn:chunkpay:unsupported"/></MPD>`)
 }

@@ -344,6 +344,25 @@ func TestEntitlementIsSentOnlyForPremiumFiles(t *testing.T) {
 	}
 }
 
+func TestStitchedPlaylistOfAPremiumRenditionIsLocked(t *testing.T) {
+	fixture, stitcher := startOrigin(t, publishtest.WriteFiles(t, titleFiles), "hd.m3u8"), startCDN(t)
+	const advertURL = "http://ads.example.com/0.ts"
+	stitcher.addFiles("/", map[string]string{
+		"master.m3u8": titleFiles["master.m3u8"],
+		"sd.m3u8":     formatMedia(fixture.options.TitleURL+"sd.ts", advertURL), "hd.m3u8": formatMedia(advertURL, fixture.options.TitleURL+"hd.ts", advertURL),
+	})
+	fixture.options.Stitching = &watch.Stitching{PlaylistURL: stitcher.URL + "/master.m3u8", AdvertHosts: []string{"ads.example.com"}}
+	viewer, baseURL := fixture.startViewer(t)
+	variants := listURLs(t, viewer.FormatEntryURL(baseURL))
+	requireStatus(t, variants[0], http.StatusOK)
+	requireStatus(t, variants[1], http.StatusForbidden)
+
+	entitlement := payword.Entitlement{ExpiresAt: time.Now().Add(time.Hour).Unix()}
+	entitlement.Sign(publishtest.Key)
+	viewer.SetEntitlement(entitlement)
+	testutil.RequireEqual(t, "segment with an entitlement", requireBody(t, listURLs(t, variants[1])[1]), "premium")
+}
+
 func TestLockedRepresentationsAreRemovedFromMPD(t *testing.T) {
 	const (
 		head, tail = `<MPD><Period duration="PT1S">`, `</Period></MPD>`

@@ -160,16 +160,40 @@ func (v *Viewer) findLockedRepresentations(served *servedPlaylist) (map[*playlis
 			locked[representation] = v.isLocked(ctx, name) || v.isLocked(ctx, manifest.FormatPeriodName(name, representation.PeriodNumber))
 			continue
 		}
-		err := retryWhileUnavailable(ctx, outageTimeout, func() error {
-			isPremium, err := v.Title.IsPremiumFile(ctx, v.routes.findPath(served.finalURL.ResolveReference(segmentURL)))
-			locked[representation] = isPremium && v.getEntitlement(ctx) == nil
-			return err
-		})
-		if err != nil {
+		var err error
+		if locked[representation], err = v.isLockedFile(ctx, v.routes.findPath(served.finalURL.ResolveReference(segmentURL))); err != nil {
 			return nil, err
 		}
 	}
 	return locked, nil
+}
+
+// checkStitchedRendition fails if an HLS playlist is that of a locked rendition. A stitcher chooses its URL,
+// so the file of its last segment that is no advert decides.
+func (v *Viewer) checkStitchedRendition(served *servedPlaylist) error {
+	for _, reference := range slices.Backward(served.References) {
+		if titlePath := v.routes.findPath(served.finalURL.ResolveReference(reference.URL)); titlePath != "" && reference.Role == playlist.Segment && !reference.IsPlaceholder {
+			isLocked, err := v.isLockedFile(served.request.Context(), titlePath)
+			if isLocked {
+				return newLockedError(titlePath)
+			}
+			return err
+		}
+	}
+	return nil
+}
+
+func (v *Viewer) isLockedFile(ctx context.Context, titlePath string) (isLocked bool, err error) {
+	err = retryWhileUnavailable(ctx, outageTimeout, func() error {
+		isPremium, err := v.Title.IsPremiumFile(ctx, titlePath)
+		isLocked = isPremium && v.getEntitlement(ctx) == nil
+		return err
+	})
+	return isLocked, err
+}
+
+func newLockedError(titlePath string) error {
+	return fmt.Errorf("%s belongs to a premium rendition, which needs an entitlement that has not expired: %w", titlePath, manifest.ErrForbidden)
 }
 
 // authorizeRequest adds the entitlement to a request for a premium file.

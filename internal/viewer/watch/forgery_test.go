@@ -125,7 +125,7 @@ func TestStitchedDocumentCannotNameUnverifiedMedia(t *testing.T) {
 		"lower-case element":     formatMPD(`<Representation><baseurl>OTHER0.ts</baseurl><BaseURL>CDN0.ts</BaseURL></Representation>`),
 		"data URI in an MPD":     formatMPD(`<Representation><BaseURL>CDN0.ts</BaseURL><SegmentBase><Initialization sourceURL="data:,AAAA"/></SegmentBase></Representation>`),
 		"user information":       formatMedia("http://other:81x@ads.example.com/0.ts"),
-		"long line":              formatMedia(`#EXT-X-MAP:A="` + strings.Repeat("x", 4060) + `",URI="http://other.net.ads.example.com/0.ts"`),
+		"long line":              formatMedia(`#EXT-X-MAP:ID="` + strings.Repeat("x", 4059) + `",URI="http://other.net.ads.example.com/0.ts"`),
 		"long host":              formatMedia("http://" + strings.Repeat("0", 1024) + ".ads.example.com/0.ts"),
 		"separator in a host":    formatMedia("http://other;.ads.example.com/0.ts"),
 		"URI of a variant":       "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1,URI=\"OTHERa.m3u8\"\na.m3u8\n",
@@ -135,6 +135,11 @@ func TestStitchedDocumentCannotNameUnverifiedMedia(t *testing.T) {
 		"template and list":      formatMPD(`<SegmentTemplate media="$RepresentationID$"/><Representation id="OTHER0.ts">` + titleList + `</Representation>`),
 		"empty ID before a host": formatMPD(`<SegmentTemplate media="$RepresentationID$//other/0.ts"/><Representation id="">` + titleList + `</Representation>`),
 		"ID in lower case":       formatMPD(`<SegmentTemplate media="$representationid$"/><Representation id="OTHER0.ts">` + titleList + `</Representation>`),
+		"scheme in a bandwidth":  formatMPD(`<SegmentTemplate media="$Bandwidth$//other/0.ts"/><Representation bandwidth="http:">` + titleList + `</Representation>`),
+		"empty bandwidth":        formatMPD(`<SegmentTemplate media="$Bandwidth$//other/0.ts"/><Representation bandwidth="">` + titleList + `</Representation>`),
+		"missing bandwidth":      formatMPD(`<SegmentTemplate media="$Bandwidth$//other/0.ts"/><Representation>` + titleList + `</Representation>`),
+		"scheme in a time":       formatMPD(`<SegmentTemplate media="$Time$//other/0.ts"><SegmentTimeline><S t="http:" d="1"/></SegmentTimeline></SegmentTemplate><Representation>` + titleList + `</Representation>`),
+		"part named as a key":    formatMedia(`#EXT-X-PRELOAD-HINT:TYPE=PART,TYPE=KEY,URI="OTHER0.ts"`),
 		"entity escaped twice":   formatMPD(`<BaseURL>http&amp;#58;//other/</BaseURL><Representation>` + titleList + `</Representation>`),
 		"unused remote list":     formatMPD(`<SegmentList xlink:href="OTHERlist"/><Representation><SegmentTemplate media="CDN0.ts"/></Representation>`),
 		"attribute in DOCTYPE":   `<!DOCTYPE MPD [<!ATTLIST SegmentBase media CDATA "OTHER0.ts">]>` + formatMPD(`<Representation><BaseURL>CDN0.ts</BaseURL></Representation>`),
@@ -290,4 +295,40 @@ func TestStitchedRangesAreThoseOfThePublisher(t *testing.T) {
 			t.Errorf("bytes=%s: status %d with %q, expected %q", byteRange, status, body, expected)
 		}
 	}
+}
+
+// A player in JavaScript converts an array to the text of its element.
+func TestSteeringServerCannotNameAHostInAnotherType(t *testing.T) {
+	content := startCDN(t)
+	content.addFiles("/t/", signFiles(t, map[string]string{
+		"master.m3u8": "#EXTM3U\n" + `#EXT-X-CONTENT-STEERING:SERVER-URI="/steer"` + "\n#EXT-X-STREAM-INF:BANDWIDTH=1\na.m3u8\n", "a.m3u8": formatMedia("0.ts"), "0.ts": "0",
+	}))
+	steeringURL := listURLs(t, newFixture(t, content.URL+"/t/").startEntry(t))[0]
+	for _, steering := range []string{
+		`{"RELOAD-URI":["http://unlisted/"]}`, `{"PATHWAY-CLONES":[{"URI-REPLACEMENT":{"HOST":["unlisted"]}}]}`,
+		`{"PATHWAY-CLONES":{"length":1,"0":{"URI-REPLACEMENT":{"HOST":"unlisted"}}}}`, `{"NEXT-URI":"http://unlisted/"}`,
+	} {
+		content.addFiles("/", map[string]string{"steer": steering})
+		if _, body, _ := fetchFile(t, steeringURL); strings.Contains(body, "unlisted") {
+			t.Errorf("%s reached the player as %s", steering, body)
+		}
+	}
+}
+
+func TestStitchedFilesUnderABaseURLLoadAfterARestart(t *testing.T) {
+	content, sessions := startCDN(t), startCDN(t)
+	content.addFiles("/t/", signFiles(t, simpleTitle))
+	sessions.addFiles("/42/t/", map[string]string{"key": titleFiles["key"], "0.ts": "0"})
+	content.addFiles("/", map[string]string{"stitched": formatMedia(`#EXT-X-KEY:METHOD=AES-128,URI="`+sessions.URL+`/42/t/key"`, sessions.URL+"/42/t/0.ts")})
+	fixture := newFixture(t, content.URL+"/t/")
+	fixture.options.Stitching = &watch.Stitching{PlaylistURL: content.URL + "/stitched", BaseURLs: []string{sessions.URL + "/*/t/"}}
+	viewer, baseURL := fixture.startViewer(t)
+	references := testutil.Must(playlist.Parse("document", []byte(requireBody(t, viewer.FormatEntryURL(baseURL))), playlist.Environment{})).References
+	testutil.RequireNoError(t, viewer.Close(t.Context()))
+
+	_, baseURL = fixture.startViewer(t)
+	keyURL, segmentURL := baseURL+references[0].URL.RequestURI(), baseURL+references[1].URL.RequestURI()
+	testutil.RequireEqual(t, "key and segment", requireBody(t, keyURL)+requireBody(t, segmentURL), titleFiles["key"]+"0")
+	sessions.addFiles("/", map[string]string{"key": titleFiles["key"]})
+	requireStatus(t, strings.Replace(keyURL, "/42/t/", "/", 1), http.StatusNotFound)
 }

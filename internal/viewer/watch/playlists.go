@@ -33,7 +33,7 @@ func (v *Viewer) servePlaylist(current *exchange) error {
 	// Refusing the playlist, rather than the first segment, makes ffmpeg skip the
 	// rendition and play the others.
 	if v.isLocked(current.request.Context(), current.titlePath) {
-		return fmt.Errorf("%s is a premium rendition, which needs an entitlement that has not expired: %w", current.titlePath, manifest.ErrForbidden)
+		return newLockedError(current.titlePath)
 	}
 	served := &servedPlaylist{exchange: current}
 	data, err := v.loadPlaylist(served)
@@ -162,6 +162,11 @@ func (v *Viewer) rewriteMPD(served *servedPlaylist) ([]byte, error) {
 
 // restrictPlaylist returns the form of a rewritten, stitched document that the player gets.
 func (v *Viewer) restrictPlaylist(served *servedPlaylist, data []byte) ([]byte, error) {
+	if !served.IsMPD() {
+		if err := v.checkStitchedRendition(served); err != nil {
+			return nil, err
+		}
+	}
 	// A byte range could cut the stitcher's own media out of the text.
 	served.request.Header.Del("Range")
 	return playlist.Restriction{

@@ -147,7 +147,7 @@ func (r *routeTable) formatLocalURI(target *url.URL) string {
 	return r.formatMirrorPath(target) + target.RequestURI()
 }
 
-// parseLocalURI is the inverse of formatLocalURI. It returns nil for a host that no playlist has named.
+// parseLocalURI is the inverse of formatLocalURI. It returns nil for a URL that is under no base, on a host that no playlist has named.
 func (r *routeTable) parseLocalURI(uri string) *url.URL {
 	text := strings.TrimSuffix(httpsource.DescribeURL(r.titleURL), "/") + uri
 	rest, isMirrored := strings.CutPrefix(uri, mirrorPrefix)
@@ -158,11 +158,15 @@ func (r *routeTable) parseLocalURI(uri string) *url.URL {
 		text = scheme + "://" + host + "/" + rest
 	}
 	target, err := httpsource.ParseURL(text)
-	if err != nil || isMirrored && !r.hasOrigin(target) {
+	if err != nil {
 		return nil
 	}
 	// This removes dot segments, which could leave the title's directory.
 	if target = target.ResolveReference(target); !isMirrored && !r.isInTitleDirectory(target) {
+		return nil
+	}
+	// A player may keep its playlists across a restart of the Viewer.
+	if isMirrored && !r.hasOrigin(target) && r.findPath(target) == "" {
 		return nil
 	}
 	return target

@@ -19,6 +19,27 @@ import (
 // HOST to the Viewer's own URLs, and so bypass it.
 const clonedHostParameter = "chunkpay-host"
 
+// steeringManifest has the fields of HLS and DASH. The player gets no other field, and none in another type.
+type steeringManifest struct {
+	Version                 json.Number `json:"VERSION,omitzero"`
+	TTL                     json.Number `json:"TTL,omitzero"`
+	ReloadURI               string      `json:"RELOAD-URI,omitzero"`
+	PathwayPriority         []string    `json:"PATHWAY-PRIORITY,omitzero"`
+	ServiceLocationPriority []string    `json:"SERVICE-LOCATION-PRIORITY,omitzero"`
+	Clones                  []struct {
+		BaseID      string         `json:"BASE-ID"`
+		ID          string         `json:"ID"`
+		Replacement uriReplacement `json:"URI-REPLACEMENT"`
+	} `json:"PATHWAY-CLONES,omitzero"`
+}
+
+type uriReplacement struct {
+	Host          string            `json:"HOST,omitzero"`
+	Parameters    map[string]any    `json:"PARAMS,omitzero"`
+	VariantURIs   map[string]string `json:"PER-VARIANT-URIS,omitzero"`
+	RenditionURIs map[string]string `json:"PER-RENDITION-URIS,omitzero"`
+}
+
 // serveSteering relays a content steering manifest, with its URLs directed at the Viewer.
 func (v *Viewer) serveSteering(current *exchange) error {
 	// A player continues without its steering server, so it gets an error at once.
@@ -26,12 +47,12 @@ func (v *Viewer) serveSteering(current *exchange) error {
 	if err != nil {
 		return err
 	}
-	var steering map[string]any
+	var steering steeringManifest
 	if err := json.Unmarshal(manifest.TrimByteOrderMark(data), &steering); err != nil {
 		return fmt.Errorf("steering manifest %s: %w", httpsource.DescribeURL(finalURL), err)
 	}
-	if text, found := steering["RELOAD-URI"].(string); found {
-		reference, err := httpsource.ParseURL(text)
+	if steering.ReloadURI != "" {
+		reference, err := httpsource.ParseURL(steering.ReloadURI)
 		if err != nil {
 			return err
 		}
@@ -39,14 +60,10 @@ func (v *Viewer) serveSteering(current *exchange) error {
 		if err := v.addResource(current.request.Context(), target, resource{role: playlist.Steering, logicalURL: target}); err != nil {
 			return err
 		}
-		steering["RELOAD-URI"] = current.localRoot + v.routes.formatLocalURI(target)
+		steering.ReloadURI = current.localRoot + v.routes.formatLocalURI(target)
 	}
-	clones, _ := steering["PATHWAY-CLONES"].([]any)
-	for _, clone := range clones {
-		clone, _ := clone.(map[string]any)
-		if replacement, found := clone["URI-REPLACEMENT"].(map[string]any); found {
-			v.rewriteReplacement(current.request.Context(), replacement, current.localRoot)
-		}
+	for index := range steering.Clones {
+		v.rewriteReplacement(current.request.Context(), &steering.Clones[index].Replacement, current.localRoot)
 	}
 	if data, err = json.Marshal(steering); err == nil {
 		// The text is not signed, so no range of it may serve as a segment.
@@ -56,20 +73,16 @@ func (v *Viewer) serveSteering(current *exchange) error {
 	return err
 }
 
-func (v *Viewer) rewriteReplacement(ctx context.Context, replacement map[string]any, localRoot string) {
-	if host, found := replacement["HOST"].(string); found {
-		parameters, _ := replacement["PARAMS"].(map[string]any)
-		if parameters == nil {
-			parameters = map[string]any{}
+func (v *Viewer) rewriteReplacement(ctx context.Context, replacement *uriReplacement, localRoot string) {
+	if replacement.Host != "" {
+		if replacement.Parameters == nil {
+			replacement.Parameters = map[string]any{}
 		}
-		v.routes.addClonedHost(host)
-		parameters[clonedHostParameter], replacement["PARAMS"] = host, parameters
-		delete(replacement, "HOST")
+		v.routes.addClonedHost(replacement.Host)
+		replacement.Parameters[clonedHostParameter], replacement.Host = replacement.Host, ""
 	}
-	for _, name := range []string{"PER-VARIANT-URIS", "PER-RENDITION-URIS"} {
-		uris, _ := replacement[name].(map[string]any)
-		for id, uri := range uris {
-			text, _ := uri.(string)
+	for _, uris := range []map[string]string{replacement.VariantURIs, replacement.RenditionURIs} {
+		for id, text := range uris {
 			// Without its entry, the player keeps the playlist of the original pathway.
 			if target, err := httpsource.ParseURL(text); err == nil && target.Host != "" && v.recordClonedPlaylist(ctx, target) {
 				uris[id] = localRoot + v.routes.formatLocalURI(target)

@@ -29,7 +29,7 @@ const (
 // Connect is peer.Connect with the wallet at walletPath, or with a replacement if that is unusable.
 func Connect(config client.Config, walletPath string) (*peer.Connection, error) {
 	logger := cmp.Or(config.Logger, slog.Default())
-	config.Wallet = &replaceableStore{path: walletPath, logger: logger}
+	config.Wallet = ReusableStore{&replaceableStore{path: walletPath, logger: logger}}
 	connection, err := peer.Connect(config)
 	if err != nil {
 		return nil, err
@@ -90,15 +90,23 @@ func openWallet(store *client.FileStore) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	isEmpty, err := client.ValidateWallet(data)
-	if err != nil {
+	if _, err := client.ValidateWallet(data); err != nil {
 		return nil, errors.Join(err, store.Close())
 	}
-	if isEmpty {
-		// It holds only the account of the last login, which may have used the wrong token.
-		return nil, nil
-	}
 	return data, nil
+}
+
+// ReusableStore opens a wallet that holds neither a token nor a spend as a new one. Such a wallet
+// has only the account of the last login, which may have used the wrong token.
+type ReusableStore struct{ client.Store }
+
+// Open implements client.Store.
+func (s ReusableStore) Open() ([]byte, error) {
+	data, err := s.Store.Open()
+	if isEmpty, _ := client.ValidateWallet(data); isEmpty { // The client reports an invalid wallet.
+		data = nil
+	}
+	return data, err
 }
 
 func (s *replaceableStore) Save(data []byte) error {
