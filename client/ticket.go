@@ -42,6 +42,19 @@ type ticketRenewer struct {
 	renewAt, dueAt time.Time
 	isRequested    bool
 	refusalCount   int
+	// lastRefusal is valid if refusalCount is positive.
+	lastRefusal *Error
+}
+
+// TicketRefusal returns the gateway's final answer to the last request for a ticket of the announced
+// title if that was a refusal, and otherwise nil.
+func (c *Client) TicketRefusal() *Error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if r := &c.swarm.tickets; r.refusalCount > 0 {
+		return r.lastRefusal
+	}
+	return nil
 }
 
 // RenewTicket asks for a new ticket, and so for the gateways' current keys, once the
@@ -94,7 +107,7 @@ func (r *ticketRenewer) startDueRenewal(now time.Time) {
 	r.env.requests.startRequest(now, &protocol.IssueTicket{Key: r.env.config.PeerKey, Batched: true}, &issued.TicketIssued, func(timing Timing, refusal *Error) {
 		r.isRequested, issued.receivedAt = false, timing.DoneAt
 		if refusal != nil {
-			r.refusalCount++
+			r.refusalCount, r.lastRefusal = r.refusalCount+1, refusal
 			r.renewAt = timing.DoneAt.Add(refusalBackoff.drawDelay(r.refusalCount, 0))
 			r.dueAt = r.renewAt.Add(ExchangeInterval)
 			return

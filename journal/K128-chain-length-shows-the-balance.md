@@ -8,6 +8,8 @@ Found by a tester (a model): an uploader computed 36,800 for a balance of 37,300
 
 **What remains.** The payee still learns the size of a small balance to within a factor of two, and its class. A commitment promises escrowed funds, so its length cannot be independent of a balance that
 is too small for it. One fixed short length for all such accounts would hide more, but would multiply their opens.
+It would not end the leak either: a payee sees each chain of its pair, so one that keeps serving counts the tokens until no further chain comes. The first chain has its full 256 tokens from a balance of 4,096,
+which is 1 GiB of video, so only a smaller balance shows.
 
 **Cost.** An account whose chains are shortened opens up to twice as many. That was not measured under load.
 

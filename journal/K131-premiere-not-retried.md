@@ -4,7 +4,7 @@ Found by a tester (a model), with one status 503 for the manifest.
 
 **Cause.** The entry left the pending list before its fetch, and each title is sampled once.
 
-**Fix.** After a failure it returns to the list, with a delay that doubles from 2 s to 10 minutes, until the release. A title for which a connected gateway issues no ticket is not
+**Fix.** After a failure it returns to the list, with a delay that doubles from 2 s to 10 minutes, until the release. A title that the gateway [refuses](K191-premiere-after-a-ticket-timeout.md) is not
 tried again, since each attempt could replace a seeded range.
 
 **Test.** `TestPremiereIsTriedAgainAfterAFailure`.

@@ -10,6 +10,9 @@ The read is still omitted where TCP has measured a queue.
 **Before the first login.** The speculative dial did not fetch the directory, so a client with a hung `Address` dialed that address again. It now fetches the directory if it has none.
 
 **Behind nginx.** A balancer without health checks can pass the speculative dial to the hung host again. The client cannot tell that from an overloaded pool, so it still backs off.
+One more dial at once, after a slow dial that was accepted, was tried. It left the hung host in the test of this case, but `TestCongestedLinkIsKept` and `TestLateRepliesSuppressSpeculativeDials` then failed with 3 dials in place of 2,
+which is the load that prolongs a congestion. It would also only halve the affected clients behind two hosts, and help none behind a balancer that chooses by the client's address, so it was not kept.
+Every balancer configuration in `deploy/` [checks its hosts](K18-hung-gateway-behind-nginx.md).
 
 **Cost.** One small request after a late reply. A first login that takes over 2 s causes one fetch of the directory, of at most 0.9 s, before its speculative dial.
 

@@ -11,8 +11,9 @@ These were considered, and not built:
 
 - A higher count than 8 chunks. The liars then serve that count, and honest short pairs prove nothing.
 - Reporting an early `Goodbye` as a failure. An honest uploader sends one at each seek, change of title and departure, so that would make suspects of ordinary viewers.
+- Keeping the oldest titles of `savings` in place of the largest. The service has no list of real titles, so the invented ones would then only have to come first. The totals stay exact either way.
 - Counting only reports that a redeemed token backs. A failed pair has no token, and colluders pay each other.
 
 Such liars deliver verified chunks and earn only for those, and the suspect list freezes nobody by itself. They cost more opens: 2.4 times as many in that run.
 
-**Tests.** `TestLiarsThatServeBrieflyGetMostFirstChains` and `TestColludersMakeAnHonestUploaderASuspect` are expected failures. The effect on `savings` has no test.
+**Tests.** `TestLiarsThatServeBrieflyGetMostFirstChains`, `TestColludersMakeAnHonestUploaderASuspect` and `TestInventedTitlesEvictASmallRealTitle` are expected failures.

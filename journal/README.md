@@ -331,3 +331,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K188: after a restart of `watch`, stitched files under a `--base-url` got status 404](K188-base-url-after-a-restart.md)
 - [K189: one `chunkpay spend` with the wrong login token blocked the account's later ones](K189-spend-wallet-kept-the-wrong-account.md)
 - [K190: a steering server could get a host past `watch` in another JSON type](K190-steering-field-types.md)
+- [K191: a seeder abandoned a premiere if its ticket was late](K191-premiere-after-a-ticket-timeout.md)

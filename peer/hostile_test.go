@@ -1,7 +1,10 @@
 package peer
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
 	"reflect"
@@ -22,6 +25,17 @@ var everyMessage = []protocol.Message{
 	new(peerwire.Interest), new(peerwire.Request), new(peerwire.Commitment), new(peerwire.Token), new(peerwire.Settled), new(peerwire.Have),
 	new(peerwire.Piece), new(peerwire.NotHeld), new(peerwire.Busy), new(peerwire.Handle), new(peerwire.Goodbye), new(peerwire.Status),
 	new(peerwire.FindNeighbours), new(peerwire.Neighbours), new(peerwire.SealedOffer), new(peerwire.SealedAnswer), new(peerwire.Echo),
+}
+
+func TestEveryMessageTypeIsForged(t *testing.T) {
+	for messageType := range protocol.Type(math.MaxUint8) {
+		// Without the body that the header announces, a defined type fails with io.EOF.
+		header := make([]byte, protocol.HeaderSize)
+		header[0], header[protocol.HeaderSize-2] = byte(messageType), 1
+		_, err := peerwire.NewReader(bytes.NewReader(header)).ReadMessage()
+		isForged := slices.ContainsFunc(everyMessage, func(message protocol.Message) bool { return message.Type() == messageType })
+		testutil.RequireEqual(t, fmt.Sprintf("type %d is in everyMessage", messageType), isForged, errors.Is(err, io.EOF))
+	}
 }
 
 // messageForger draws messages whose fields have extreme values, or values that pass a check.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/peer"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -126,7 +127,8 @@ func (s *Seeder) fetchPremiere(ctx context.Context, h *holding, premiere Premier
 	ticketCtx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	if err := h.peer.WaitForTicket(ticketCtx, first); err != nil {
-		if h.peer.Client().Connected() {
+		// A gateway that has refused the announcement refuses the ticket for the lack of one. Any other cause may end.
+		if refusal := h.peer.Client().TicketRefusal(); refusal != nil && (refusal.Reason == protocol.CodeInvalidArgument || refusal.Reason == protocol.CodeForbidden) {
 			err = fmt.Errorf("%w: %w", errNoTicket, err)
 		}
 		s.mutex.Lock()

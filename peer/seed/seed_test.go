@@ -1,6 +1,7 @@
 package seed
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"slices"
@@ -225,27 +226,36 @@ type idleTransport struct{ peer.Transport }
 func (idleTransport) Kind() peer.TransportKind { return peer.TransportTLS }
 
 func TestPremiereNeedsATicketForItsTitle(t *testing.T) {
-	for isListed, expectedCount := range map[bool]int64{true: 40, false: 0} {
-		synctest.Test(t, func(t *testing.T) {
-			origin, service, premiere := newCountingOrigin(), fakeservice.New(), newPremiere()
-			service.Intercept = func(message protocol.RawMessage) (*protocol.Error, bool) {
-				if message.Type() == protocol.TypeIssueTicket && !isListed {
-					return protocol.NewError(protocol.CodeForbidden), false
+	// The gateway refuses tickets with the code for a minute from the first request.
+	for code, expectedCount := range map[protocol.Code]int64{
+		protocol.CodeOK: 40, protocol.CodeForbidden: 0, protocol.CodeInvalidArgument: 0, protocol.CodeUnavailable: 40, protocol.CodeOverloaded: 40, protocol.CodeDisabled: 40,
+	} {
+		t.Run(code.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				origin, service, premiere := newCountingOrigin(), fakeservice.New(), newPremiere()
+				var firstRequestAt time.Time
+				service.Intercept = func(message protocol.RawMessage) (*protocol.Error, bool) {
+					if message.Type() != protocol.TypeIssueTicket || code == protocol.CodeOK {
+						return nil, false
+					}
+					if firstRequestAt = cmp.Or(firstRequestAt, time.Now()); time.Since(firstRequestAt) < time.Minute {
+						return protocol.NewError(code), false
+					}
+					return nil, false
 				}
-				return nil, false
-			}
-			seeder := testutil.Must(New(Config{
-				Uplink: new(peer.Uplink), Settings: consent,
-				ListPremieres: func(context.Context) ([]Premiere, error) { return []Premiere{premiere}, nil },
-				StartPeer: func(ctx context.Context, _ int, _ string, config peer.Config) (*peer.Peer, error) {
-					config.Title, config.Transports = origin.openTitle(ctx), []peer.Transport{idleTransport{}}
-					config.Client = &client.Config{Address: "gateway:1", Login: client.StaticLogin("alice"), Dialer: fakeDialer{service}}
-					return peer.New(config)
-				},
-			}))
-			defer seeder.Abort()
-			time.Sleep(timeToRelease)
-			testutil.RequireEqual(t, "fetched chunks", origin.chunkCount.Load(), expectedCount)
+				seeder := testutil.Must(New(Config{
+					Uplink: new(peer.Uplink), Settings: consent,
+					ListPremieres: func(context.Context) ([]Premiere, error) { return []Premiere{premiere}, nil },
+					StartPeer: func(ctx context.Context, _ int, _ string, config peer.Config) (*peer.Peer, error) {
+						config.Title, config.Transports = origin.openTitle(ctx), []peer.Transport{idleTransport{}}
+						config.Client = &client.Config{Address: "gateway:1", Login: client.StaticLogin("alice"), Dialer: fakeDialer{service}}
+						return peer.New(config)
+					},
+				}))
+				defer seeder.Abort()
+				time.Sleep(timeToRelease)
+				testutil.RequireEqual(t, "fetched chunks", origin.chunkCount.Load(), expectedCount)
+			})
 		})
 	}
 }

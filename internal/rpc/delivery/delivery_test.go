@@ -78,3 +78,16 @@ func TestBatchOfTheLongestTitlesFitsAnOperation(t *testing.T) {
 		t.Errorf("batch has %d bytes, expected %d to %d", size, op.MaxPayloadSize/2, op.MaxPayloadSize)
 	}
 }
+
+func TestInventedTitlesEvictASmallRealTitle(t *testing.T) {
+	var table Table
+	table.AddBounded(op.Delivery{Title: "real", PeerKiB: 1})
+	for number := range MaxTitleCount {
+		table.AddBounded(op.Delivery{Title: fmt.Sprint(number), OriginKiB: 10})
+	}
+	var violation error
+	if !slices.ContainsFunc(table.Rows, func(row op.Delivery) bool { return row.Title == "real" }) {
+		violation = fmt.Errorf("the real title has none of the %d rows", len(table.Rows))
+	}
+	testutil.ExpectBug(t, "K31", violation)
+}

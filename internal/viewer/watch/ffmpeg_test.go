@@ -21,13 +21,19 @@ const (
 	videoFrameCount = 30
 )
 
-// runFFmpeg splits arguments at spaces, and then replaces each "~" with a space.
-func runFFmpeg(t *testing.T, directory, arguments string) string {
+// buildFFmpegCommand splits arguments at spaces, and then replaces each "~" with a space.
+func buildFFmpegCommand(t *testing.T, arguments string) *exec.Cmd {
 	t.Helper()
 	command := exec.CommandContext(t.Context(), publishtest.RequireProgram(t, "ffmpeg"), "-nostdin", "-loglevel", "error")
 	for argument := range strings.FieldsSeq(arguments) {
 		command.Args = append(command.Args, strings.ReplaceAll(argument, "~", " "))
 	}
+	return command
+}
+
+func runFFmpeg(t *testing.T, directory, arguments string) string {
+	t.Helper()
+	command := buildFFmpegCommand(t, arguments)
 	var log bytes.Buffer
 	command.Dir, command.Stderr = directory, &log
 	output, err := command.Output()

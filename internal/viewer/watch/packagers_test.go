@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -118,10 +119,16 @@ func (f packagedForm) run(t *testing.T, sourceDirectory, directory, cdnURL strin
 	}
 }
 
-func TestEveryPackagedFormPlaysAsFromTheCDN(t *testing.T) {
+// encodeSource returns the directory of the source files, with the pattern of videoFilter and a tone.
+func encodeSource(t *testing.T, videoFilter string, frequency int) string {
 	sourceDirectory := publishtest.WriteFiles(t, map[string]string{"in.vtt": "WEBVTT\n\n00:00.100 --> 00:00.900\nfirst\n\n00:02.100 --> 00:02.900\nthird\n"})
-	runFFmpeg(t, sourceDirectory, "-f lavfi -i testsrc2=size=160x120:rate=10:duration=3 -f lavfi -i sine=duration=3:sample_rate=48000 "+
+	runFFmpeg(t, sourceDirectory, "-f lavfi -i "+videoFilter+"=size=160x120:rate=10:duration=3 -f lavfi -i sine=duration=3:sample_rate=48000:frequency="+strconv.Itoa(frequency)+" "+
 		"-c:v libx264 -preset ultrafast -pix_fmt yuv420p -g 5 -c:a aac in.mp4 -c:v libvpx-vp9 -deadline realtime -g 10 -keyint_min 10 -c:a libopus in.webm")
+	return sourceDirectory
+}
+
+func TestEveryPackagedFormPlaysAsFromTheCDN(t *testing.T) {
+	sourceDirectory := encodeSource(t, "testsrc2", 440)
 	for name, form := range packagedForms {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
