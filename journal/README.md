@@ -332,3 +332,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K189: one `chunkpay spend` with the wrong login token blocked the account's later ones](K189-spend-wallet-kept-the-wrong-account.md)
 - [K190: a steering server could get a host past `watch` in another JSON type](K190-steering-field-types.md)
 - [K191: a seeder abandoned a premiere if its ticket was late](K191-premiere-after-a-ticket-timeout.md)
+- [K202: a slow or corrected clock made gateways ignore a freeze](K202-frozen-page-order.md)
+- [K203: a broker with an unconfirmed clock took its shards back every 10 s](K203-unconfirmed-broker-retakes-shards.md)
+- [K204: one gateway with a wrong clock stopped all new logins](K204-gateway-with-wrong-clock.md)

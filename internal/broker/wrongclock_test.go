@@ -82,3 +82,28 @@ func TestBrokerWithoutReplicaOrAgreedTimeServesNoAccountToAnExpiredToken(t *test
 		t.Errorf("a token that expired an hour ago has read %+v", account)
 	}
 }
+
+func TestShardsDoNotReturnToABrokerWithAnUnconfirmedClock(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, 3, nil)
+	testutil.RequireNoError(t, f.cluster.Terminate(cluster.Broker(1)))
+	stop := f.runWithClockOffset(1, 0)
+	client := f.connectAdmin(2, "")
+	countLedShards := func() int { return require(client.GetStatus(f.Context()))(f).Brokers[0].LeaderCount }
+	f.waitUntil("broker 1 leads a shard", func() bool { return countLedShards() > 0 })
+	stop()
+	// Broker 2 keeps its agreed time, but nobody confirms that of broker 1.
+	testutil.RequireNoError(t, f.cluster.Terminate(cluster.Broker(3)))
+	f.runWithClockOffset(1, 10*time.Minute)
+	f.waitUntil("broker 1 leads a shard again", func() bool { return countLedShards() > 0 })
+	f.waitUntil("broker 1 has handed its shards over", func() bool { return countLedShards() == 0 })
+	var ledSampleCount int
+	for range 60 {
+		time.Sleep(250 * time.Millisecond)
+		ledSampleCount += min(countLedShards(), 1)
+	}
+	// An election on a busy host may give it a shard for a moment. A return would last for 20 samples.
+	if ledSampleCount >= 12 {
+		t.Errorf("broker 1 led a shard in %d of 60 samples", ledSampleCount)
+	}
+}

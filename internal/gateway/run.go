@@ -4,8 +4,10 @@ import (
 	"context"
 	"log/slog"
 	"net"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/rpc/clusterclock"
 )
 
 // Options configures Run.
@@ -17,12 +19,14 @@ type Options struct {
 	// AdminListener receives the requests for metrics and health. It includes any TLS.
 	AdminListener net.Listener
 	Logger        *slog.Logger
+	// ReadClock returns the wall time of the host. The default is time.Now.
+	ReadClock func() time.Time
 }
 
 // Run serves as one gateway process until ctx ends, and then drains it.
 func Run(ctx context.Context, options Options) error {
 	defer options.Listener.Close()
-	server, err := newServer(ctx, options.Cluster, options.Identity, options.Listener, options.AdminListener, options.Logger)
+	server, err := newServer(ctx, options.Cluster, options.Identity, options.Listener, options.AdminListener, options.Logger, clusterclock.New(options.ReadClock))
 	if err != nil {
 		return err
 	}

@@ -32,6 +32,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/gateway/hub"
 	"github.com/novellastream/chunkpay/internal/gateway/readiness"
 	"github.com/novellastream/chunkpay/internal/gateway/telemetry"
+	"github.com/novellastream/chunkpay/internal/rpc/clusterclock"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
 	"github.com/novellastream/chunkpay/internal/rpc/registry"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
@@ -58,6 +59,7 @@ type Server struct {
 	router      *router.Router
 	control     controlClient
 	logins      *loginVerifier
+	clock       *clusterclock.Clock
 
 	// member is the public listener if the host has several processes, and otherwise nil.
 	member        *acceptors.Member
@@ -74,7 +76,7 @@ type Server struct {
 // newServer loads the keys and connects to the brokers. The caller must call serve.
 // listener is a *net.TCPListener or an *acceptors.Member.
 func newServer(ctx context.Context, cluster *config.Cluster, identity config.Identity,
-	listener, adminListener net.Listener, logger *slog.Logger,
+	listener, adminListener net.Listener, logger *slog.Logger, clock *clusterclock.Clock,
 ) (*Server, error) {
 	network, networkErr := mtls.LoadNetwork(cluster, identity)
 	ticketSecret, ticketErr := cluster.LoadTicketKey()
@@ -86,15 +88,16 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 	if err != nil {
 		return nil, err
 	}
+	logins.ReadClock, network.ReadClock, network.ReadFallbackClock = clock.Now, clock.Now, clock.ReadLocal
 	s := &Server{
-		logger: logger, shardCount: cluster.ShardCount, registry: prometheus.NewRegistry(), logins: logins,
+		clock: clock, logger: logger, shardCount: cluster.ShardCount, registry: prometheus.NewRegistry(), logins: logins,
 		adminListener: adminListener, hostState: hoststate.Open(cluster, identity),
 		exchange: readiness.NewExchange(cluster, ticketSecret, formatHostID(listener)),
 	}
 	s.metrics = telemetry.NewMetrics(s.registry)
 	s.hub = hub.New(hub.Options{
 		Settings: &cluster.Gateway, ShardCount: cluster.ShardCount, Metrics: s.metrics,
-		VerifyLogin: logins.verifyLogin, PeerTicketKey: peerTicketKey,
+		VerifyLogin: logins.verifyLogin, PeerTicketKey: peerTicketKey, ReadClock: clock.Now,
 		FrozenPageTimeout: 3 * time.Second, // Long enough for an election.
 	})
 	s.hub.ApplyHostState(s.hostState.Read())
@@ -166,6 +169,7 @@ func (s *Server) serve(ctx context.Context) error {
 		return nil
 	})
 	var followers sync.WaitGroup
+	followers.Go(func() { s.followClock(ctx) })
 	followers.Go(func() { s.followReadiness(ctx) })
 	followers.Go(func() { s.followHostState(ctx, s.control.network.Identity == config.PoolIdentity) })
 	s.runTimers(ctx)

@@ -16,6 +16,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/gateway/conn"
 	"github.com/novellastream/chunkpay/internal/gateway/gatewaytest"
+	"github.com/novellastream/chunkpay/internal/rpc/clusterclock"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/protocol"
@@ -45,7 +46,7 @@ func startClusterFixture(t *testing.T, configure func(*config.Cluster)) *serverF
 		identity := config.Identity{Role: config.RoleGateway, ID: node.ID}
 		adminListener := tls.NewListener(f.Listeners[node.AdminAddress], testutil.Must(mtls.LoadNetwork(f.Cluster, identity)).AdminServerTLS())
 		testutil.RequireNoError(t, conn.ConfigureListener("tcp", node.Address, testutil.Must(f.Listeners[node.Address].SyscallConn())))
-		server := testutil.Must(newServer(ctx, f.Cluster, identity, f.Listeners[node.Address], adminListener, slog.New(slog.DiscardHandler)))
+		server := testutil.Must(newServer(ctx, f.Cluster, identity, f.Listeners[node.Address], adminListener, slog.New(slog.DiscardHandler), clusterclock.New(nil)))
 		f.servers = append(f.servers, server)
 		goroutines.Go(func() {
 			if err := server.serve(ctx); err != nil {
@@ -78,6 +79,9 @@ func runFakeBroker(ctx context.Context, cluster *config.Cluster, listener net.Li
 		go func() {
 			defer raw.Close()
 			connection, _, err := network.AcceptNode(ctx, raw, wire.BatchProtocol)
+			if err != nil {
+				return // A gateway also asks for the time, which this broker lacks as release 0.4 does.
+			}
 			link := &fakeTrackerConnection{connection: connection}
 			link.session = service.Connect(link)
 			defer link.session.Close()
@@ -109,7 +113,7 @@ func runFakeBroker(ctx context.Context, cluster *config.Cluster, listener net.Li
 func publishNoFrozenAccounts(service *tracker.Service, shardCount uint16) {
 	publisher := tracker.NewFrozenPublisher(service)
 	for shard := range shardCount {
-		publisher.PublishShard(shard, shardCount, nil, time.Now())
+		publisher.PublishShard(shard, shardCount, nil, wire.FrozenPosition{}, time.Now())
 	}
 	publisher.SendPages()
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/broker/shardstate"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -40,3 +41,7 @@ func (c *Service) WaitForTime(ctx context.Context) *protocol.Error {
 		}
 	}
 }
+
+var _ = defineGatewayMethod(wire.MethodReadLocalTime, func(_ context.Context, c *Service, _ struct{}) (time.Time, *protocol.Error) {
+	return c.Clock.ReadLocal(), nil
+})

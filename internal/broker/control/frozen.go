@@ -6,6 +6,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/broker/tracker"
 	"github.com/novellastream/chunkpay/internal/rpc/pacing"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
 )
 
 const (
@@ -18,10 +19,7 @@ const (
 // publishFrozenAccounts passes the frozen accounts of the shards that the broker leads to the
 // gateways, until ctx ends.
 func (c *Service) publishFrozenAccounts(ctx context.Context) {
-	type version struct {
-		servingChanges, revision uint64
-		isClockAgreed            bool
-	}
+	type version struct{ servingChanges, revision uint64 }
 	publisher, published := tracker.NewFrozenPublisher(c.Tracker), make([]version, len(c.Shards))
 	for pollCount := 0; pacing.WaitForAlignedTime(ctx, frozenPollInterval); pollCount++ {
 		for _, s := range c.Shards {
@@ -29,17 +27,17 @@ func (c *Service) publishFrozenAccounts(ctx context.Context) {
 			if servingChanges == previous.servingChanges && pollCount%pollsPerRevisionCheck != 0 {
 				continue
 			}
-			now, isClockAgreed := c.Clock.Read()
-			current := version{servingChanges, s.Ledger.FrozenRevision(), isClockAgreed}
-			if published[s.ID] = current; current.servingChanges != previous.servingChanges || isClockAgreed && !previous.isClockAgreed {
-				// Another leader may have published since, or gateways may have ignored pages that
-				// a wrong clock had dated, so equal pages must be sent again too.
+			current := version{servingChanges, s.Ledger.FrozenRevision()}
+			if published[s.ID] = current; current.servingChanges != previous.servingChanges {
+				// Another leader may have published since, so equal pages must be sent again too.
 				publisher.WithdrawShard(s.ID)
 			}
 			if current == previous || !s.IsServing() {
 				continue
 			}
-			if omittedCount := publisher.PublishShard(s.ID, s.ShardCount, s.Ledger.ListFrozen(), now); omittedCount > 0 {
+			status := s.Ledger.Status()
+			position := wire.NewFrozenPosition(status.Generation, status.EntryCount)
+			if omittedCount := publisher.PublishShard(s.ID, s.ShardCount, s.Ledger.ListFrozen(), position, c.Clock.Now()); omittedCount > 0 {
 				c.Logger.Error("the shard has more frozen accounts than gateways can exclude from swarms", "shard", s.ID, "omitted_count", omittedCount)
 			}
 		}

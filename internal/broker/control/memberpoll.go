@@ -61,10 +61,11 @@ func (c *Service) followMembers(ctx context.Context) {
 			polledAt = time.Now()
 			c.pollMembers(ctx)
 		}
-		if _, isAgreed := c.Clock.Read(); isAgreed || !c.Settings.IsLeader() {
-			confirmedAt = time.Now()
-		} else if time.Since(confirmedAt) > maxUnconfirmedDuration {
+		// A broker that has handed its shards over stays degraded, or they would return to it.
+		if _, isAgreed := c.Clock.Read(); !isAgreed && time.Since(confirmedAt) > maxUnconfirmedDuration {
 			c.Node.MarkDegraded("no other broker confirms the clock")
+		} else if isAgreed || !c.Settings.IsLeader() {
+			confirmedAt = time.Now()
 		}
 	}
 }

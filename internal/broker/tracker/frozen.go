@@ -41,8 +41,8 @@ func NewFrozenPublisher(service *Service) *FrozenPublisher {
 }
 
 // PublishShard has all gateways, present and future, told that accounts are the frozen
-// ones of shard at readAt. It returns the number that exceed the capacity of their pages.
-func (p *FrozenPublisher) PublishShard(shard, shardCount uint16, accounts []payword.AccountID, readAt time.Time) (omittedCount int) {
+// ones of shard at position and readAt. It returns the number that exceed the capacity of their pages.
+func (p *FrozenPublisher) PublishShard(shard, shardCount uint16, accounts []payword.AccountID, position wire.FrozenPosition, readAt time.Time) (omittedCount int) {
 	slices.SortFunc(accounts, func(a, b payword.AccountID) int { return bytes.Compare(a[:], b[:]) })
 	changed := make(map[uint32][]payword.AccountID, wire.FrozenPagesPerShard)
 	for offset := range uint32(wire.FrozenPagesPerShard) {
@@ -64,12 +64,15 @@ func (p *FrozenPublisher) PublishShard(shard, shardCount uint16, accounts []payw
 		_, isReplaced := changed[page.getBaseNumber()]
 		return isReplaced
 	})
+	addPage := func(number uint32, part, allAccounts []payword.AccountID) {
+		p.lastRevision++
+		p.pages = append(p.pages, frozenPage{wire.FrozenPage{Number: number, ReadAtMillis: readAt.UnixMilli(), Accounts: part}, allAccounts, p.lastRevision})
+	}
 	for number, pageAccounts := range changed {
+		addPage(number+wire.FrozenPositionStep, []payword.AccountID{payword.AccountID(position)}, nil)
 		for index := max(len(pageAccounts)-1, 0) / wire.MaxFrozenPerPage; index >= 0; index-- {
 			part := pageAccounts[index*wire.MaxFrozenPerPage : min((index+1)*wire.MaxFrozenPerPage, len(pageAccounts))]
-			page := wire.FrozenPage{Number: number + uint32(index)*wire.FrozenContinuationStep, ReadAtMillis: readAt.UnixMilli(), Accounts: part}
-			p.lastRevision++
-			p.pages = append(p.pages, frozenPage{page, pageAccounts, p.lastRevision})
+			addPage(number+uint32(index)*wire.FrozenContinuationStep, part, pageAccounts)
 		}
 	}
 	return omittedCount

@@ -13,13 +13,17 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// maxPageClockSkew is how far the date of a page may be ahead of the gateway's clock.
-const maxPageClockSkew = time.Second
-
 // frozenPage is the latest wire.FrozenPage of one number.
 type frozenPage struct {
 	readAtMillis int64
-	accounts     map[payword.AccountID]struct{}
+	// position is zero for a broker of release 0.4.
+	position wire.FrozenPosition
+	accounts map[payword.AccountID]struct{}
+}
+
+// precedes needs an earlier date and no later position. A clock may be wrong, and an abandoned restore lowers the position.
+func (p *frozenPage) precedes(other *frozenPage) bool {
+	return p.readAtMillis < other.readAtMillis && bytes.Compare(p.position[:], other.position[:]) <= 0
 }
 
 // continuationKey holds the fields of a wire.FrozenPage that continues another.
@@ -87,14 +91,12 @@ func (a *accessPolicy) handleFrozenPage(message protocol.RawMessage) error {
 		a.continuations[continuationKey{received.Number, received.ReadAtMillis}] = received.Accounts
 		return nil
 	}
-	a.joinContinuations(&received)
 	previous, page := a.frozenPages[received.Number], frozenPage{readAtMillis: received.ReadAtMillis}
-	if page.readAtMillis < previous.readAtMillis {
-		return nil
+	if positions := a.continuations[continuationKey{received.Number + wire.FrozenPositionStep, received.ReadAtMillis}]; len(positions) == 1 {
+		page.position = wire.FrozenPosition(positions[0])
 	}
-	if page.readAtMillis > a.hub.wallTime.Add(maxPageClockSkew).UnixMilli() {
-		// One of the two clocks is wrong, so this date must not hide the next page.
-		page.readAtMillis = 0
+	if a.joinContinuations(&received); page.precedes(&previous) {
+		return nil
 	}
 	if len(received.Accounts) > 0 {
 		page.accounts = make(map[payword.AccountID]struct{}, len(received.Accounts))

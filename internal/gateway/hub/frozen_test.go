@@ -2,6 +2,7 @@ package hub
 
 import (
 	"encoding/binary"
+	"fmt"
 	"strconv"
 	"testing"
 	"time"
@@ -37,7 +38,7 @@ func TestFrozenAccountIsExcludedFromSwarms(t *testing.T) {
 		}
 		id := deriveTestAccount("alice")
 		publishFrozen := func(brokerID int, readAt time.Time, accounts ...payword.AccountID) {
-			testutil.RequireEqual(t, "omitted accounts", publishers[brokerID].PublishShard(id.Shard(f.ShardCount), f.ShardCount, accounts, readAt), 0)
+			testutil.RequireEqual(t, "omitted accounts", publishers[brokerID].PublishShard(id.Shard(f.ShardCount), f.ShardCount, accounts, wire.FrozenPosition{}, readAt), 0)
 			sendPages()
 		}
 		// The other accounts of the shard take several calls of SendPages.
@@ -89,7 +90,7 @@ func TestStartingGatewayDefersTicketsUntilItKnowsTheFrozenAccounts(t *testing.T)
 			v.send(&protocol.IssueTicket{Batched: true})
 		}
 		publisher := tracker.NewFrozenPublisher(f.fleet.services[0])
-		publisher.PublishShard(shard, f.ShardCount, []payword.AccountID{frozenID}, time.Now())
+		publisher.PublishShard(shard, f.ShardCount, []payword.AccountID{frozenID}, wire.FrozenPosition{}, time.Now())
 		publisher.SendPages()
 		f.fleet.deliverItems()
 		frozen.expectPeersEnabled(false)
@@ -114,7 +115,7 @@ func TestPageOfFrozenAccountsMayExceedOneMessage(t *testing.T) {
 		publisher := tracker.NewFrozenPublisher(f.fleet.services[0])
 		for _, frozenCount := range []int{len(accounts), 2 * wire.MaxFrozenPerPage, 2 * wire.MaxFrozenPerPage, wire.MaxFrozenPerPage + 1, 1, len(accounts)} {
 			time.Sleep(time.Second)
-			testutil.RequireEqual(t, "omitted accounts", publisher.PublishShard(accounts[0].Shard(f.ShardCount), f.ShardCount, accounts[:frozenCount], time.Now()), 0)
+			testutil.RequireEqual(t, "omitted accounts", publisher.PublishShard(accounts[0].Shard(f.ShardCount), f.ShardCount, accounts[:frozenCount], wire.FrozenPosition{}, time.Now()), 0)
 			publisher.SendPages()
 			f.fleet.deliverItems()
 			for index, id := range accounts {
@@ -126,31 +127,33 @@ func TestPageOfFrozenAccountsMayExceedOneMessage(t *testing.T) {
 	})
 }
 
-func TestPageFromAClockThatIsAheadDoesNotHideLaterOnes(t *testing.T) {
-	runHubTest(t, func(t *testing.T, f *hubFixture) {
-		id, alice := deriveTestAccount("alice"), f.joinSwarm("alice")
-		publisher := tracker.NewFrozenPublisher(f.fleet.services[0])
-		publish := func(readAt time.Time, accounts ...payword.AccountID) {
-			publisher.PublishShard(id.Shard(f.ShardCount), f.ShardCount, accounts, readAt)
-			publisher.SendPages()
-			f.fleet.deliverItems()
+func TestPageIsIgnoredOnlyIfItsDateAndPositionAreEarlier(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		position   wire.FrozenPosition
+		dateOffset time.Duration
+		isApplied  bool
+	}{
+		"next leader's clock is slow":   {wire.NewFrozenPosition(1, 301), -4 * time.Second, true},
+		"all clocks were corrected":     {wire.NewFrozenPosition(1, 512), -time.Hour, true},
+		"restore with an earlier clock": {wire.NewFrozenPosition(2, 5), -time.Hour, true},
+		"abandoned restore":             {wire.NewFrozenPosition(0, 5), time.Second, true},
+		"former leader":                 {wire.NewFrozenPosition(1, 299), -time.Second, false},
+	} {
+		for _, firstOffset := range []time.Duration{0, time.Hour, -time.Hour} {
+			t.Run(fmt.Sprint(name, " ", firstOffset), func(t *testing.T) {
+				runHubTest(t, func(t *testing.T, f *hubFixture) {
+					id, publisher := deriveTestAccount("alice"), tracker.NewFrozenPublisher(f.fleet.services[0])
+					publish := func(position wire.FrozenPosition, offset time.Duration, accounts ...payword.AccountID) {
+						publisher.PublishShard(id.Shard(f.ShardCount), f.ShardCount, accounts, position, time.Now().Add(offset))
+						publisher.SendPages()
+						f.fleet.deliverItems()
+					}
+					publish(wire.NewFrozenPosition(1, 300), firstOffset)
+					publish(testCase.position, firstOffset+testCase.dateOffset, id)
+					testutil.RequireEqual(t, "frozen", f.access.isFrozen(id), testCase.isApplied)
+					testutil.RequireEqual(t, "unused continuations", len(f.access.continuations), 0)
+				})
+			})
 		}
-		publish(time.Now().Add(time.Hour))
-		time.Sleep(time.Second)
-		publish(time.Now(), id)
-		alice.expectPeersEnabled(false)
-	})
-}
-
-func TestPageIsAppliedAfterTheGatewaysClockHasSteppedBack(t *testing.T) {
-	runHubTest(t, func(t *testing.T, f *hubFixture) {
-		id, alice := deriveTestAccount("alice"), f.joinSwarm("alice")
-		// The previous page arrived while the clock was a minute later.
-		f.access.frozenPages[wire.FindFrozenPage(id, f.ShardCount)] = frozenPage{readAtMillis: time.Now().Add(time.Minute).UnixMilli()}
-		publisher := tracker.NewFrozenPublisher(f.fleet.services[0])
-		publisher.PublishShard(id.Shard(f.ShardCount), f.ShardCount, []payword.AccountID{id}, time.Now().Add(time.Minute+time.Second))
-		publisher.SendPages()
-		f.fleet.deliverItems()
-		alice.expectPeersEnabled(false)
-	})
+	}
 }

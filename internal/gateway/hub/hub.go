@@ -34,6 +34,8 @@ type Options struct {
 	Metrics    *telemetry.Metrics
 	// PeerTicketKey signs each protocol.Ticket.
 	PeerTicketKey ed25519.PrivateKey
+	// ReadClock returns the time by which logins, tickets and entitlements expire. The default is time.Now.
+	ReadClock func() time.Time
 	// VerifyLogin may block. The hub calls it without its mutex.
 	VerifyLogin func(token string) (Login, *protocol.Error)
 	// SubmitRequest has the contract of [router.Router.Submit].
@@ -89,6 +91,9 @@ type Hub struct {
 
 // New returns a hub without viewers or trackers.
 func New(options Options) *Hub {
+	if options.ReadClock == nil {
+		options.ReadClock = time.Now
+	}
 	h := &Hub{Options: options, startTime: time.Now(), Accounts: budget.NewTable(options.Settings), viewers: viewerTable{route: drawRoute()}, trackers: trackerclient.New()}
 	h.access = accessPolicy{hub: h, frozenPages: make(map[uint32]frozenPage), continuations: make(map[continuationKey][]payword.AccountID)}
 	h.joins = joinTable{hub: h, byRequestID: make(map[uint32]*join)}
@@ -101,11 +106,10 @@ func New(options Options) *Hub {
 	return h
 }
 
-// Lock takes the mutex and reads the clock.
+// Lock takes the mutex and reads the clocks.
 func (h *Hub) Lock() {
 	h.mutex.Lock()
-	h.wallTime = time.Now()
-	h.now = h.wallTime.Sub(h.startTime)
+	h.wallTime, h.now = h.ReadClock(), time.Since(h.startTime)
 	h.Accounts.SetTime(h.now)
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/broker/tracker"
 	"github.com/novellastream/chunkpay/internal/gateway/gatewaytest"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -167,7 +168,7 @@ func TestTicketStatesWhatTheGatewayHasChecked(t *testing.T) {
 		alice.send(request)
 		alice.expectRefusal(protocol.CodeUnavailable)
 		publisher := tracker.NewFrozenPublisher(f.fleet.services[0])
-		publisher.PublishShard(deriveTestAccount("alice").Shard(f.ShardCount), f.ShardCount, nil, time.Now())
+		publisher.PublishShard(deriveTestAccount("alice").Shard(f.ShardCount), f.ShardCount, nil, wire.FrozenPosition{}, time.Now())
 		publisher.SendPages()
 		f.fleet.deliverItems()
 		expectTicket(false, protocol.MaxTicketLifetime)

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"encoding/binary"
+
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -14,9 +16,23 @@ const (
 	// A page with more accounts has continuations, which precede it and have its ReadAtMillis. The
 	// Number of each is FrozenContinuationStep above the last. A gateway of release 0.4 never reads them.
 	FrozenContinuationStep = (1 << 16) * FrozenPagesPerShard
-	// MaxFrozenContinuationCount is the most that Number can express. It allows 260 million accounts in a shard.
-	MaxFrozenContinuationCount = 1<<32/FrozenContinuationStep - 1
+	// MaxFrozenContinuationCount allows 260 million accounts in a shard.
+	MaxFrozenContinuationCount = frozenPositionIndex - 2
+	// A page is also preceded by one with its ReadAtMillis, a Number that is FrozenPositionStep
+	// higher, and a FrozenPosition as its only account. A broker of release 0.4 sends none.
+	FrozenPositionStep  = frozenPositionIndex * FrozenContinuationStep
+	frozenPositionIndex = 1<<32/FrozenContinuationStep - 1
 )
+
+// FrozenPosition orders the states of a shard without a clock, by bytes.Compare.
+type FrozenPosition payword.AccountID
+
+// NewFrozenPosition returns the position of a shard that has applied entryCount entries.
+func NewFrozenPosition(generation uint16, entryCount uint64) (position FrozenPosition) {
+	binary.BigEndian.PutUint16(position[:], generation)
+	binary.BigEndian.PutUint64(position[2:], entryCount)
+	return position
+}
 
 // FindFrozenPage returns the FrozenPage.Number of account.
 func FindFrozenPage(account payword.AccountID, shardCount uint16) uint32 {
@@ -28,8 +44,8 @@ func FindFrozenPage(account payword.AccountID, shardCount uint16) uint32 {
 // each gateway as a tracker item with peer ID 0, which gateways of release 0.3 ignore.
 type FrozenPage struct {
 	Number uint32
-	// ReadAtMillis is in Unix milliseconds. It keeps the page of a former leader from
-	// replacing a later one.
+	// ReadAtMillis is in Unix milliseconds. With the FrozenPosition, it keeps the page of a
+	// former leader from replacing a later one.
 	ReadAtMillis int64
 	Accounts     []payword.AccountID
 }

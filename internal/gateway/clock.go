@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/sleep"
+	"github.com/novellastream/chunkpay/internal/rpc/router"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
+)
+
+const (
+	clockReviewInterval = 500 * time.Millisecond
+	// clockPollInterval applies while the local clock has the agreed time, and clockRetryInterval otherwise.
+	clockPollInterval, clockRetryInterval = time.Minute, 5 * time.Second
+	clockPollTimeout                      = time.Second
+	// maxPolledBrokerCount makes five clocks with the local one.
+	maxPolledBrokerCount = 4
+)
+
+// followClock keeps s.clock at the time on which most of this host and the brokers agree, until ctx ends.
+// With a wrong time the gateway would refuse every login, and a balancer would send it all new viewers.
+func (s *Server) followClock(ctx context.Context) {
+	var nextPollAt time.Time
+	for wasAgreed := false; ctx.Err() == nil; _ = sleep.For(ctx, clockReviewInterval) {
+		_, isAgreed := s.clock.Read()
+		metadata, hasJumped := s.router.Metadata(), wasAgreed && !isAgreed
+		if metadata == nil || !hasJumped && time.Now().Before(nextPollAt) {
+			continue
+		}
+		offsets := s.pollBrokerClocks(ctx, metadata.Brokers)
+		offset, hasMajority := s.clock.RecordOffsets(offsets, 2, 1+min(len(metadata.Brokers), maxPolledBrokerCount))
+		if offset != 0 {
+			s.logger.Error("the local clock is wrong, so the time of the brokers is used", "offset", offset)
+		}
+		if nextPollAt = time.Now().Add(clockRetryInterval); hasMajority && offset == 0 {
+			nextPollAt = time.Now().Add(clockPollInterval)
+		}
+		_, wasAgreed = s.clock.Read()
+	}
+}
+
+// pollBrokerClocks returns the times of a few brokers less the local time.
+func (s *Server) pollBrokerClocks(ctx context.Context, brokers []wire.BrokerAddress) (offsets []time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, clockPollTimeout)
+	defer cancel()
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	start := s.clock.ReadLocal().Round(0)
+	for _, index := range rand.Perm(len(brokers))[:min(len(brokers), maxPolledBrokerCount)] {
+		calls.Go(func() {
+			var answer wire.ControlAnswer[time.Time]
+			err := s.control.network.CallBroker(ctx, router.ResolveBroker(s.control.cluster, brokers[index]), wire.MethodReadLocalTime, struct{}{}, &answer)
+			if err == nil && answer.Failure == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				offsets = append(offsets, answer.Result.Sub(start))
+			}
+		})
+	}
+	calls.Wait()
+	// Offsets from a time before a pause or a jump of the local clock would be wrong.
+	if s.clock.ReadLocal().Round(0).Sub(start).Abs() > 2*clockPollTimeout {
+		return nil
+	}
+	return offsets
+}

@@ -1,0 +1,13 @@
+# K202: a slow or corrected clock made gateways ignore a freeze
+
+**Found by** two testers (models). A leader whose clock was 4 s slow lost a freeze for good at the gateways. So did a correction of all clocks after they had been ahead.
+
+**Cause.** Gateways ordered the pages of frozen accounts by the leaders' dates. The fixes of [K115](K115-frozen-page-dates.md) and [K156](K156-gateway-clock-step.md) covered only two ways in which those can be wrong.
+
+**Fix.** Each page is preceded by the shard's generation and entry count, in the form of a page that a gateway of 0.4.0 stores and never reads. A page is ignored only if neither its position nor its date is later.
+The gateway's own clock has no part in it any more. The position alone would hide all pages after an abandoned restore. Accepting any page after a few seconds was rejected, because a paused leader can send its old pages when it resumes.
+A former leader's page can still win if it arrives last and its clock is ahead by more than the time between the two.
+
+**Cost.** One more message of about 40 bytes for each page.
+
+**Test.** `TestPageIsIgnoredOnlyIfItsDateAndPositionAreEarlier` replaces the tests of K115 and K156, and has their cases. The three new scripts showed the bug before the fix. They and those of K115 and K156 now exit with 0.
