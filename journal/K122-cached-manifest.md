@@ -15,11 +15,13 @@ so if the old manifest does not list that playlist.
 kept, and no player showed a frame. Until the first segment is looked up, the loader now accepts a later manifest if every playlist that it has verified
 also matches that one. After any later mismatch, it refreshes the manifest in the browser's cache, once for each title.
 
-**What remains.** If every playlist before the first segment is equal in both publications, as an MPD may be, the changed segments are refused until the
-title is opened again. Replacing the manifest then would need a comparison of all delivered segments, and a restart of the session under pending reads. That was not attempted.
+**Equal playlists.** If every playlist before the first segment is equal in both publications, as an MPD may be, nothing shows that the cached manifest is old. So a page now has the browser revalidate the root at each
+opening. That costs a viewer who opens a title again one conditional request, beside that for the playlist. A CDN that obeys `max-age=0` in a request revalidates too.
 
-**Tests.** In `web/test/loading.test.js`: "plays a title that is published again while its old manifest is cached", "a cached manifest is replaced ..." and
-"expected failure, K122".
+**Rejected.** Replacing the manifest after a segment has failed needs a restart of the session under pending reads, which could store a chunk under the ID of another publication.
+
+**Tests.** In `web/test/loading.test.js`: "plays a title that is published again while its old manifest is cached", "a cached manifest is replaced ..." and "a publication that keeps every playlist ...".
+The first two now keep the old manifest in the test's CDN, since the browser's cache no longer leads to the code that they cover.
 
 The test "a title that is published again before Play ..." timed out in some runs, with and without this change. Its second uploader buffered only 4 s ahead, as a viewer
 does that waits for peers. Both uploaders now fill their buffer with `originOnly`, and then switch peers on. The assertions are unchanged.

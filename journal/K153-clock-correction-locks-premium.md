@@ -17,4 +17,5 @@ until the next ticket. A connection passes no offset from before a step to a lat
 **Tests.** `web/test/clock.test.js`.
 
 **A test that the fix outdated.** The player page's test of the end of premium moved `Date.now` by an hour. The page now takes that for a step of the clock and asks the ledger, which confirms the entitlement,
-so the test failed in 6 of 6 runs. It now buys 36 s and waits for the real expiry, with the same assertions, and passed 6 of 6.
+so the test failed in 6 of 6 runs. It then bought 36 s, which a slow host could use up before premium played. It now buys 9 s at a time until premium plays, and waits for the real expiry.
+Its assertions are the same, and it also checks that the notice is not early.

@@ -13,8 +13,8 @@ replies correct the clock instead: an entitlement that the ledger calls valid la
 **Cost.** A viewer without peers reads its quote up to three times after its entitlement ends, and about every 45 s while its clock says that a valid
 one has ended.
 
-**What remains.** Without a ticket, a slow clock is corrected only after the CDN's first refusal.
+**A slow clock.** At first, a page without a ticket noticed the end only when the CDN refused a request, because a quote does not tell the time. An entitled page that has no ticket after 5 s now sends one
+`HEAD /v1/directory`, and moves its clock forward to the header `Date`, which gateways expose. It never moves the clock back by it, since a cache may make that header early. This costs one request for each such title,
+and one more after each step of the clock. Polling the ledger would have cost a read from every premium viewer each minute while the kill switch is on.
 
-**Tests.** "works on a device whose clock is 2 hours fast" in `web/test/entitlement.test.js`, with peers, without them and with the cookie.
-
-"expected failure, K44" in `web/test/clock.test.js` shows what remains.
+**Tests.** "works on a device whose clock is 2 hours fast" in `web/test/entitlement.test.js`, with peers, without them and with the cookie. "ends by the service's clock ..." in the same file, and `web/test/clock.test.js`.

@@ -13,9 +13,7 @@ reports `wallet_unavailable`, and the next title opens a new connection.
 
 **Rejected.** Replacing the wallet after the refusal would have needed a new session in the middle of a title.
 
-**What remains.** The pending spend of a moved wallet is never repeated, because the page could not tell whose it is. It has taken effect at most
-once.
+**A pending spend.** At first, the spend of a moved wallet was never repeated, and any page deleted it. A wallet records the account of its login, so a page now compares that with its own login's.
+It resumes and reports the spend if they are equal, and otherwise leaves the wallet.
 
-**Tests.** Two tests in `web/test/wallet.test.js`: tokens under the name of another account, and a renewed login of another account.
-
-"expected failure, K46" in the same file shows what remains.
+**Tests.** Three tests in `web/test/wallet.test.js`: tokens and a payment under the name of another account, and a renewed login of another account.

@@ -324,6 +324,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K175: Caddy's check passed on a gateway that is not ready](K175-caddy-checks-with-get.md)
 - [K177: Shaka played a stitcher's video through MPD chaining](K177-mpd-chaining.md)
 - [K178: a stitched advert broke a page's premium limit in DASH](K178-stitched-advert-breaks-premium-limit.md)
+- [K179: a title that a Seeder served hid a pending spend](K179-served-title-hides-pending-spend.md)
+- [K180: a page that ended just after a charge hid the purchase](K180-reload-hides-a-purchase.md)
+- [K181: a step of the clock made a page announce the end of premium](K181-clock-step-announces-end-of-premium.md)
 - [K184: an audit dated the ledger by an unconfirmed clock](K184-audit-dated-by-unconfirmed-clock.md)
 - [K185: A pending correction was taken from a later deposit](K185-correction-takes-later-deposit.md)
 - [K186: a stitcher played media from any host through `watch`, with `bandwidth="http:"`](K186-bandwidth-as-a-scheme.md)
@@ -335,3 +338,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K202: a slow or corrected clock made gateways ignore a freeze](K202-frozen-page-order.md)
 - [K203: a broker with an unconfirmed clock took its shards back every 10 s](K203-unconfirmed-broker-retakes-shards.md)
 - [K204: one gateway with a wrong clock stopped all new logins](K204-gateway-with-wrong-clock.md)
+- [K197: Shaka 5.0 played a stitcher's interstitial through a remote element](K197-remote-interstitial.md)

@@ -43,7 +43,8 @@ const common = {
   },
 };
 const adapters = ["shaka", "dash", "videojs"].map((name) => `src/adapters/${name}.ts`);
-await build({ ...common, entryPoints: ["src/index.ts", ...adapters], outdir: "dist" });
+// The names stay, so that a stack trace is readable.
+await build({ ...common, entryPoints: ["src/index.ts", ...adapters], outdir: "dist", minifyWhitespace: true });
 await build({
   ...common,
   entryPoints: ["src/classic.ts"],

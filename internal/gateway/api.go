@@ -26,7 +26,8 @@ func (s *Server) newPublicHandler() http.Handler {
 		mux.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
 			// No request carries ambient credentials, so any page may call the API.
 			writer.Header().Set("Access-Control-Allow-Origin", "*")
-			writer.Header().Set("Access-Control-Expose-Headers", "Retry-After")
+			// A page without a ticket takes the service's time from Date.
+			writer.Header().Set("Access-Control-Expose-Headers", "Retry-After, Date")
 			closeAfterResponse(writer)
 			switch {
 			// net/http omits the body of the response to HEAD.

@@ -1,6 +1,6 @@
 // The money of one title's viewer: its balance, its purchases and its entitlement.
 import { Connection, type ConnectionUser, type StartedConnection } from "./connection.js";
-import { type CoreOptions, type CoreSession, loadCore } from "./core.js";
+import { type CoreOptions, type CoreSession, type CoreSwarm, loadCore } from "./core.js";
 import type { EntitlementHolder } from "./entitlement.js";
 import { convertError } from "./errors.js";
 import type { Spender } from "./spends.js";
@@ -45,11 +45,15 @@ export class Account {
     this.#host = host;
     this.#options = options;
     this.#connectionUser = {
+      signal: host.signal,
       getHandover: () => host.getHandover(),
       handleReturn: () => this.refreshEntitlement(),
       handleClockOffset: (offsetMs) => this.#updateEntitlement((holder) => holder.setClockOffset(offsetMs)),
       reportError: (error) => host.reportError(error),
-      reportStatus: (status) => host.emit("spend", status),
+      reportStatus: (status) => {
+        host.emit("spend", status);
+        return !host.signal.aborted;
+      },
       applySpent: async (spent) => {
         // The purchase has succeeded even if this session cannot use it.
         await this.#applyReply(spent).catch((error: unknown) => host.reportError(error));
@@ -111,6 +115,11 @@ export class Account {
     void this.#entitlementLoading.then(() => this.#storage?.close());
   }
 
+  /** Whether the connection's own wallet has a spend, which only its next title can report. */
+  async hasPendingSpend(): Promise<boolean> {
+    return (await this.#connection?.starting)?.spender.isPending ?? false;
+  }
+
   async getBalance(): Promise<Balance> {
     return this.recordBalance(await this.#callLedger(({ core }) => core.getBalance()));
   }
@@ -161,6 +170,15 @@ export class Account {
     // Less cash may mean a purchase on another device.
     if (balance.cash < (this.#balance?.cash ?? 0) && !this.#options.swarm?.useCash) this.refreshEntitlement();
     return this.#emitBalance(balance);
+  }
+
+  /** Without a ticket, only the header Date of a gateway shows that the device's clock is slow. */
+  checkClock(swarm: CoreSwarm): void {
+    if (!this.#session?.hasPremium || !this.#host.entitlement.takeDueMeasurement()) return;
+    swarm.fetchServerTime().then(
+      (timeMs) => this.#updateEntitlement((holder) => holder.recordServerTime(timeMs)),
+      () => undefined, // A later call repeats it.
+    );
   }
 
   #emitBalance(balance: Balance): Balance {

@@ -309,10 +309,10 @@ export class Chunkpay {
     // A failed start has been reported, and leaves nothing to close.
     const session = await this.#sessionStarting?.catch(() => undefined);
     this.#runInBackground(session?.addOriginBytes(this.#loader.meter.takeByteCount()));
-    const isKept = await session?.keepServing();
+    const isKept = session && !(await this.#account.hasPendingSpend()) && (await session.keepServing());
     this.#handover = undefined;
-    const finalStatus = isKept ? session?.getStatistics() : session?.close();
-    if (isKept) void session?.close().then(() => this.#account.close());
+    const finalStatus = isKept ? session.getStatistics() : session?.close();
+    if (isKept) void session.close().then(() => this.#account.close());
     else this.#account.close();
     return { finalStatus };
   }
@@ -366,6 +366,7 @@ export class Chunkpay {
     this.#cache.recordStatus(status);
     this.#emit("statistics", statistics);
     if (balance) this.#account.recordBalance(balance);
+    if (statistics.connected && this.#swarm) this.#account.checkClock(this.#swarm);
   }
 
   #runInBackground(work: Promise<unknown> | undefined): void {

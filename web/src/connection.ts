@@ -6,7 +6,7 @@ import { watchClockStep } from "./entitlement.js";
 import { convertError } from "./errors.js";
 import { followPageLifecycle } from "./lifecycle.js";
 import { convertSwarmOptions, resolveGatewayUrls } from "./settings.js";
-import { Spender, type SpendObserver } from "./spends.js";
+import { Spender, type SpendObserver, type SpendSource } from "./spends.js";
 import { AccountStorage, applyStorageTimeout, createMemoryWallet, type Wallet } from "./storage.js";
 import { ChunkpayError, type ConnectOptions, type SwarmOptions } from "./types.js";
 
@@ -15,6 +15,8 @@ const IDLE_TIMEOUT_MS = 300_000;
 
 /** The title that uses a connection. */
 export interface ConnectionUser extends SpendObserver {
+  /** Aborts when the title closes. It keeps the connection for as long as a `Seeder` serves it. */
+  readonly signal: AbortSignal;
   /** While the title is closing, returns a promise that resolves once it has released the connection or kept it. */
   getHandover(): Promise<unknown> | undefined;
   /** The page has become visible again. */
@@ -52,8 +54,9 @@ export class Connection {
   #stopFollowingPage: (() => void) | undefined;
   #idleTimer: number | undefined;
   #hasLoginToken = false;
+  #loginAccount: string | undefined;
   #isWalletStored = true;
-  #clock: { offsetMs: number; hasStepped: () => boolean } | undefined;
+  #clock: { offsetMs: number; readStepMs: () => number } | undefined;
   #closing: Promise<void> | undefined;
 
   /** Returns a connection that no title uses, and gives it to `user`. Without a user, it is kept for the next one. */
@@ -114,9 +117,10 @@ export class Connection {
     for (const other of Connection.#listIdle()) if (other !== this) void other.#close();
     clearTimeout(this.#idleTimer);
     if (user) {
+      user.signal.addEventListener("abort", () => this.#drainer?.suspend());
       this.#unreportedErrors.forEach((error) => user.reportError(error));
       this.#unreportedErrors.clear();
-      if (this.#clock && !this.#clock.hasStepped()) user.handleClockOffset(this.#clock.offsetMs);
+      if (this.#clock && this.#clock.readStepMs() === 0) user.handleClockOffset(this.#clock.offsetMs);
     } else {
       this.#drainer?.suspend();
       this.#idleTimer = setTimeout(() => void this.#close(), IDLE_TIMEOUT_MS);
@@ -131,9 +135,12 @@ export class Connection {
       formatSocketUrl: (address) => this.#swarm.formatSocketUrl(address),
     };
     const core = await this.module.connect(swarm, this.#wallet, {
-      handleLogin: () => this.#drainer?.handleLogin(),
+      handleLogin: (account) => {
+        this.#loginAccount = account;
+        this.#drainer?.handleLogin();
+      },
       handleClockOffset: (offsetMs) => {
-        this.#clock = { offsetMs, hasStepped: watchClockStep() };
+        this.#clock = { offsetMs, readStepMs: watchClockStep() };
         void Promise.resolve().then(() => this.#user?.handleClockOffset(offsetMs));
       },
       handleAccountChange: () => this.#handleAccountChange(),
@@ -141,21 +148,27 @@ export class Connection {
     this.#stopFollowingPage = followPageLifecycle(core, () => this.#user?.handleReturn());
     const observer: SpendObserver = {
       applySpent: async (spent) => this.#user?.applySpent(spent),
-      reportStatus: (status) => this.#user?.reportStatus(status),
+      reportStatus: (status) => this.#user?.reportStatus(status) ?? false,
     };
     this.#drainer =
       this.#storage &&
       new WalletDrainer(this.module, this.#storage, {
         getSwarm: () => this.#swarm,
         // Between titles the viewer may have logged out.
-        isActive: () => this.#user !== undefined,
+        isActive: () => this.#user?.signal.aborted === false,
+        getLoginAccount: () => this.#loginAccount,
         spendObserver: observer,
         // Tokens must not move into a wallet in memory.
         adoptWallet: this.#isWalletStored ? (wallet, signal) => core.adoptWallet(wallet, signal) : undefined,
         reportError: (error) => this.#reportError(error),
       });
     this.#drainer?.start();
-    return { core, spender: new Spender(core, observer, null), drainer: this.#drainer };
+    const source: SpendSource = {
+      getPendingSpend: () => core.getPendingSpend(),
+      resumeSpend: () => core.resumeSpend(),
+      finishSpend: async (isReported) => isReported && !this.#closing && core.acknowledgeSpend(),
+    };
+    return { core, spender: new Spender(source, observer, null), drainer: this.#drainer };
   }
 
   /** The next title opens another connection. Closing this one frees its wallet for a later login of its account. */
@@ -207,6 +220,7 @@ export class Connection {
   async #stop(): Promise<void> {
     const started = await this.starting.catch(() => undefined);
     await started?.drainer?.close();
+    await started?.spender.waitForFinish();
     await started?.core.close();
     this.#stopFollowingPage?.();
     this.#wallet?.unlock();

@@ -11,8 +11,21 @@ export interface Core {
   openSeeder(options: CoreSeederOptions): Promise<CoreSeeder>;
   /** Reads a wallet without a connection. It rejects if the wallet is damaged, or of a later release. */
   inspectWallet(swarm: CoreSwarm, wallet: CoreWallet): Promise<WalletState>;
-  /** Tries for up to 20 s, or until `signal` aborts, to settle a free wallet on a connection of its own. */
-  drainWallet(swarm: CoreSwarm, wallet: CoreWallet, resumesSpend: boolean, signal: AbortSignal): Promise<DrainResult>;
+  /**
+   * Tries for up to 20 s, or until `signal` aborts, to settle a free wallet on a connection of its own. It resumes the
+   * wallet's spend only with `observer`.
+   */
+  drainWallet(
+    swarm: CoreSwarm,
+    wallet: CoreWallet,
+    observer: CoreSpendObserver | undefined,
+    signal: AbortSignal,
+  ): Promise<DrainResult>;
+}
+
+export interface CoreSpendObserver {
+  /** Resolves to whether the success has been reported. If not, the spend stays in the wallet. */
+  handleSpent(spent: Spent): Promise<boolean>;
 }
 
 export interface CoreOptions {
@@ -38,6 +51,8 @@ export interface CoreSwarm {
   /** Each is a host:port. A single one is dialed before any fetch of the directory, and several replace it. */
   gatewayAddresses: string[];
   fetchDirectory(signal: AbortSignal): Promise<Uint8Array>;
+  /** Returns the header Date of a gateway in Unix milliseconds, or NaN if it is hidden. A cache may make it early. */
+  fetchServerTime(): Promise<number>;
   login(): Promise<string>;
   /** Must not throw. */
   formatSocketUrl(address: string): string;
@@ -47,7 +62,8 @@ export interface CoreSwarm {
 
 /** No method may throw. */
 export interface CoreConnectionObserver {
-  handleLogin(): void;
+  /** `account` is the ID of the login's account. */
+  handleLogin(account: string): void;
   /** `offsetMs` is the gateways' time minus the device's, from each ticket. */
   handleClockOffset(offsetMs: number): void;
   /** A login was of another account than the first, which has ended the connection. */
@@ -83,6 +99,8 @@ export interface CoreConnection {
   spend(purpose: string, amount: number, quote: Quote | undefined): Promise<Spent>;
   getPendingSpend(): Promise<Order | null>;
   resumeSpend(): Promise<Spent>;
+  /** A spend that has succeeded stays pending until this call, so that a page that ends cannot hide it. */
+  acknowledgeSpend(): Promise<void>;
   redeem(): Promise<void>;
   /** Moves the tokens of a wallet that no session uses into this one's. It waits for the first login for up to 20 s. */
   adoptWallet(wallet: CoreWallet, signal: AbortSignal): Promise<DrainResult>;
@@ -115,6 +133,8 @@ export interface CoreSession {
 }
 
 export interface WalletState {
+  /** The ID of the account that first logged in with the wallet. */
+  account: string;
   /** The spend that is pending in the wallet. */
   order: Order | null;
   hasTokens: boolean;
@@ -122,8 +142,7 @@ export interface WalletState {
 
 /** The outcome of an attempt on a wallet, whose `contents` then show what is left. */
 export interface DrainResult {
-  /** If the spend was resumed, either `spent` or `error` is set. */
-  spent?: Spent;
+  /** Why a resumed spend has not succeeded. */
   error?: CoreError;
   /** Whether the login was of another account than the wallet's. */
   isOfOtherAccount: boolean;

@@ -1,8 +1,8 @@
 // The owner of the wallets that no connection uses: those of closed tabs, of closed connections and of a Seeder's
 // earlier titles. It passes on or redeems their tokens, completes their spends, and then deletes them.
-import type { Core, CoreConnection, CoreSwarm, DrainResult, WalletState } from "./core.js";
+import type { Core, CoreConnection, CoreSpendObserver, CoreSwarm, DrainResult, WalletState } from "./core.js";
 import { convertError } from "./errors.js";
-import { Spender, type SpendObserver } from "./spends.js";
+import { Spender, type SpendObserver, type SpendSource } from "./spends.js";
 import { type AccountStorage, applyStorageTimeout, type StoredWallet } from "./storage.js";
 import { ChunkpayError } from "./types.js";
 
@@ -13,6 +13,8 @@ export interface DrainerHost {
   getSwarm(): CoreSwarm;
   /** While it is false, only a login starts a pass, and no wallet with a spend is taken. */
   isActive(): boolean;
+  /** Returns the ID of the account of the host's login, once it has logged in. */
+  getLoginAccount?(): string | undefined;
   /** Without it, spends are left to a page that can report them. */
   spendObserver?: SpendObserver;
   /** Without it, a wallet's tokens are redeemed on a further connection. */
@@ -151,17 +153,10 @@ export class WalletDrainer {
       this.#deferredNames.add(wallet.name);
       return false;
     }
-    // The spend of an unassigned wallet may be another account's. It is never repeated, so it charges at most once.
-    if (entry.state.order && spendObserver && !wallet.isUnassigned) {
-      const source = {
-        getPendingSpend: () => Promise.resolve(this.#entries.has(entry) ? entry.state.order : null),
-        resumeSpend: async () => {
-          const result = await this.#runAttempt(entry, true);
-          if (result?.spent) return result.spent;
-          throw convertError(result?.error ?? new ChunkpayError("closed", "the connection is closed"));
-        },
-      };
-      entry.spender = new Spender(source, spendObserver, entry.state.order);
+    // The spend of an unassigned wallet waits for a login of its own account.
+    const isOwn = !wallet.isUnassigned || entry.state.account === this.host.getLoginAccount?.();
+    if (entry.state.order && spendObserver && isOwn) {
+      entry.spender = new Spender(this.#createSpendSource(entry), spendObserver, entry.state.order);
       entry.spender.reportPending();
       this.start();
     }
@@ -170,20 +165,43 @@ export class WalletDrainer {
     return true;
   }
 
-  async #redeemTokens(entry: Entry): Promise<void> {
-    if (entry.state.hasTokens) await this.#runAttempt(entry, false);
+  #createSpendSource(entry: Entry): SpendSource {
+    let attempt: Promise<DrainResult | undefined>;
+    let resolveReport: (isReported: boolean) => void;
+    return {
+      getPendingSpend: () => Promise.resolve(this.#entries.has(entry) ? entry.state.order : null),
+      resumeSpend: () =>
+        new Promise((resolve, reject) => {
+          attempt = this.#runAttempt(entry, {
+            handleSpent(spent) {
+              resolve(spent);
+              return new Promise((resolve) => (resolveReport = resolve));
+            },
+          });
+          const closedError = new ChunkpayError("closed", "the connection is closed");
+          attempt.then((result) => reject(convertError(result?.error ?? closedError)), reject);
+        }),
+      finishSpend(isReported) {
+        resolveReport(isReported);
+        return attempt;
+      },
+    };
   }
 
-  /** Returns undefined if the attempt was no longer necessary at its turn. */
-  #runAttempt(entry: Entry, resumesSpend: boolean): Promise<DrainResult | undefined> {
+  async #redeemTokens(entry: Entry): Promise<void> {
+    if (entry.state.hasTokens) await this.#runAttempt(entry);
+  }
+
+  /** Returns undefined if the attempt was no longer necessary at its turn. With `spendObserver`, it resumes the spend. */
+  #runAttempt(entry: Entry, spendObserver?: CoreSpendObserver): Promise<DrainResult | undefined> {
     const { signal } = entry.state.order && !this.#lifetime.signal.aborted ? this.#activity : this.#lifetime;
     const attempt = this.#attempting.then(async () => {
       const { wallet, state } = entry;
-      if (signal.aborted || !this.#entries.has(entry) || !(resumesSpend || state.hasTokens)) return undefined;
+      if (signal.aborted || !this.#entries.has(entry) || (!spendObserver && !state.hasTokens)) return undefined;
       const { adoptWallet } = this.host;
-      const result = await (adoptWallet && !resumesSpend
+      const result = await (adoptWallet && !spendObserver
         ? adoptWallet(wallet, signal)
-        : this.module.drainWallet(this.host.getSwarm(), wallet, resumesSpend, signal));
+        : this.module.drainWallet(this.host.getSwarm(), wallet, spendObserver, signal));
       entry.state = await this.module.inspectWallet(this.host.getSwarm(), wallet);
       await (result.isOfOtherAccount ? this.#releaseForeignWallet(entry) : this.#releaseIfSettled(entry));
       return result;
@@ -198,7 +216,7 @@ export class WalletDrainer {
     if (!isLeftToTitle && (state.hasTokens || (state.order && spender))) return;
     this.#entries.delete(entry);
     // A wallet that stays is found again, and all that it holds is safe to repeat.
-    if (!state.hasTokens && (!state.order || wallet.isUnassigned)) await wallet.delete().catch(() => undefined);
+    if (!state.hasTokens && !state.order) await wallet.delete().catch(() => undefined);
     wallet.unlock();
   }
 

@@ -8,15 +8,20 @@ export const EXPIRY_MARGIN_MS = 10_000;
 const LEASE_MS = 90_000;
 /** The time by which a reply may be older than its arrival. */
 const REPLY_AGE_MS = 2000;
+/** How long a viewer waits for a ticket before it asks a gateway for the time. */
+const TICKET_TIMEOUT_MS = 5000;
 
 /** The least change of the device's clock that invalidates an offset to it. */
 const CLOCK_STEP_MS = 5000;
 
-/** Returns a function that tells whether the device's clock has been set since this call. A suspension may also count. */
-export function watchClockStep(): () => boolean {
+/** Returns a function that tells by how much the device's clock has been set since this call, or 0. A suspension may also count. */
+export function watchClockStep(): () => number {
   const readOriginMs = () => Date.now() - performance.now();
   const originMs = readOriginMs();
-  return () => Math.abs(readOriginMs() - originMs) > CLOCK_STEP_MS;
+  return () => {
+    const stepMs = readOriginMs() - originMs;
+    return Math.abs(stepMs) > CLOCK_STEP_MS ? stepMs : 0;
+  };
 }
 
 export class EntitlementHolder {
@@ -27,7 +32,11 @@ export class EntitlementHolder {
   #clockSource: "device" | "lease" | "gateway" = "device";
   /** When the ledger was last asked whether the entitlement has ended, by the device's clock. */
   #checkedAtMs = 0;
-  #hasClockStepped = watchClockStep();
+  #readClockStepMs = watchClockStep();
+  /** Whether the ledger has yet to be asked after a step of the device's clock. */
+  #hasUncheckedStep = false;
+  /** When a gateway is next asked for the time, by `performance.now`. Undefined until the first chance. */
+  #measureAtMs: number | undefined;
 
   constructor(options: Options) {
     this.#options = options;
@@ -39,6 +48,7 @@ export class EntitlementHolder {
   }
 
   get remainingMs(): number {
+    this.#applyClockStep();
     return (this.#entitlement?.expiresAtMs ?? -Infinity) - (Date.now() + this.#clockOffsetMs);
   }
 
@@ -50,14 +60,31 @@ export class EntitlementHolder {
   /** Sets the clock from the gateways' time, which a viewer learns only while it uses peers. */
   setClockOffset(offsetMs: number): void {
     [this.#clockOffsetMs, this.#clockSource] = [offsetMs, "gateway"];
-    this.#hasClockStepped = watchClockStep();
+    this.#readClockStepMs = watchClockStep();
     if (this.#entitlement) this.writeCookie();
+  }
+
+  /** Returns whether to ask a gateway for the time now, because the entitlement may last by a clock that is slow. */
+  takeDueMeasurement(): boolean {
+    if (!this.current || this.#clockSource === "gateway") return false;
+    if (performance.now() < (this.#measureAtMs ??= performance.now() + TICKET_TIMEOUT_MS)) return false;
+    this.#measureAtMs = performance.now() + LEASE_MS;
+    return true;
+  }
+
+  /** Moves the clock forward to `timeMs`, which the service's time has reached. */
+  recordServerTime(timeMs: number): void {
+    this.#applyClockStep();
+    this.#measureAtMs = Infinity;
+    const offsetMs = timeMs - Date.now();
+    if (offsetMs > this.#clockOffsetMs && this.#clockSource !== "gateway")
+      [this.#clockOffsetMs, this.#clockSource] = [offsetMs, "device"];
   }
 
   /** Corrects the clock by a reply of the ledger, which has an entitlement only if `expiresAtMs` is in the future. */
   recordReply(expiresAtMs: number, isEntitled: boolean): void {
     if (expiresAtMs === 0) return;
-    this.#takeClockStep();
+    this.#applyClockStep();
     if (this.#clockSource === "gateway") return;
     const remainingMs = expiresAtMs - (Date.now() + this.#clockOffsetMs);
     if (isEntitled && remainingMs < (this.#clockSource === "lease" ? LEASE_MS : -REPLY_AGE_MS))
@@ -69,8 +96,9 @@ export class EntitlementHolder {
 
   /** Returns whether to ask the ledger now, because the entitlement ends by a clock that may be fast. */
   takeDueCheck(): boolean {
-    if (this.#takeClockStep() && this.#entitlement) return true;
-    const { remainingMs } = this;
+    const [remainingMs, hasStepped] = [this.remainingMs, this.#hasUncheckedStep];
+    this.#hasUncheckedStep = false;
+    if (hasStepped && this.#entitlement) return true;
     const latestMs = this.#clockSource === "lease" ? LEASE_MS / 2 : -2 * REPLY_AGE_MS;
     const isDue = this.#clockSource !== "gateway" && remainingMs < latestMs && remainingMs > -LEASE_MS;
     if (!isDue || Math.abs(Date.now() - this.#checkedAtMs) < LEASE_MS / 3) return false;
@@ -78,12 +106,16 @@ export class EntitlementHolder {
     return true;
   }
 
-  /** Returns whether the device's clock has been set. The offset is then a guess, which the ledger's replies correct. */
-  #takeClockStep(): boolean {
-    if (!this.#hasClockStepped()) return false;
-    this.#hasClockStepped = watchClockStep();
+  /** After a step of the device's clock, the offset is a guess. So the entitlement lasts until the ledger has replied. */
+  #applyClockStep(): void {
+    const stepMs = this.#readClockStepMs();
+    if (stepMs === 0) return;
+    [this.#readClockStepMs, this.#hasUncheckedStep, this.#measureAtMs] = [watchClockStep(), true, undefined];
     if (this.#clockSource === "gateway") this.#clockSource = "device";
-    return true;
+    const { remainingMs } = this;
+    const leaseMs = Math.min(remainingMs + stepMs, LEASE_MS);
+    if (leaseMs > Math.max(remainingMs, 0))
+      [this.#clockOffsetMs, this.#clockSource] = [this.#clockOffsetMs + remainingMs - leaseMs, "lease"];
   }
 
   /** Makes the cookie this account's, or deletes it. The pages of all accounts share it. */

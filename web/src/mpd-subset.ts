@@ -13,6 +13,8 @@ const STRUCTURAL_ELEMENTS = `MPD BaseURL Location Period ImportedMPD AdaptationS
 const DESCRIPTOR_ELEMENTS = `ContentProtection EventStream InbandEventStream EssentialProperty SupplementalProperty Role
   Accessibility Rating Viewpoint FramePacking AudioChannelConfiguration OutputProtection AssetIdentifier Label GroupLabel
   ProgramInformation ServiceDescription ProducerReferenceTime UTCTiming Metrics RequestParam`.split(/\s+/);
+/** A player replaces an element that has `href` with a remote one, which is checked without its ancestors. */
+const REMOTE_ELEMENTS = ["Period", "AdaptationSet", "SegmentList", "EventStream"];
 /** The schemes of the properties that stay as they are. They name a period or a time, or add a query to requests. */
 const INERT_SCHEME_PATTERN =
   /^urn:(mpeg:dash:(urlparam|period-continuity|period-connectivity)|scte:dash:utc-time)(:\d+)?$/;
@@ -50,10 +52,12 @@ function serializeElement(element: Element, checkUris: UriCheck, isInDescriptor:
     localName === "mimeType" ||
     PLAIN_VALUE_PATTERN.test(value) ||
     (value.includes("//") && checkUris([value]));
+  const mayBeRemote = !isInDescriptor && REMOTE_ELEMENTS.includes(name);
   const escapeText = (text: string) => text.replace(/[&<>"]/g, (character) => XML_ESCAPES[character] ?? "");
   // Shaka skips the characters before the first ASCII letter of a name.
   const attributes = Array.from(element.attributes)
     .filter((attribute) => /^[a-z]/i.test(attribute.name) && isAllowed(attribute))
+    .filter(({ localName }) => mayBeRemote || localName !== "href")
     .map(({ name, value }) => ` ${name}="${escapeText(value)}"`);
   const content = Array.from(isRestricted ? [] : element.childNodes, (node) => {
     if (node instanceof Element) return serializeElement(node, checkUris, isDescriptor);

@@ -111,6 +111,10 @@ export function convertSwarmOptions(options: SwarmOptions, reportError: (error: 
       if (!response.ok) throw new Error(`${directoryUrl.href} returned HTTP status ${response.status}`);
       return new Uint8Array(await response.arrayBuffer());
     },
+    async fetchServerTime() {
+      const { headers } = await fetch(directoryUrl, { method: "HEAD", cache: "no-store" });
+      return Date.parse(headers.get("Date") ?? "");
+    },
     formatSocketUrl(address) {
       try {
         if (options.formatSocketUrl) return options.formatSocketUrl(address);

@@ -6,7 +6,8 @@ import { ChunkpayError, type Order, type SpendStatus, type Spent } from "./types
 export interface SpendObserver {
   /** Runs before the state `completed` is reported. */
   applySpent(spent: Spent): Promise<void>;
-  reportStatus(status: SpendStatus): void;
+  /** Returns whether an open title has received `status`. */
+  reportStatus(status: SpendStatus): boolean;
 }
 
 /** Returns the status of `order` after an attempt that failed with `error`. */
@@ -16,7 +17,10 @@ function classifyFailure(order: Order, error: ChunkpayError, isPending: boolean)
 }
 
 /** What holds the wallet. */
-type SpendSource = Pick<CoreConnection, "resumeSpend" | "getPendingSpend">;
+export interface SpendSource extends Pick<CoreConnection, "resumeSpend" | "getPendingSpend"> {
+  /** Follows each success. The spend leaves the wallet only if `isReported`. */
+  finishSpend(isReported: boolean): Promise<unknown>;
+}
 
 export class Spender {
   readonly #connection: SpendSource;
@@ -24,6 +28,8 @@ export class Spender {
   #pendingOrder: Order | null;
   /** The attempt on `pendingOrder` that is waiting for the ledger. */
   #attempt: Promise<Spent> | undefined;
+  /** The latest call of `finishSpend`, which precedes the next attempt. It never rejects. */
+  #finishing: Promise<unknown> = Promise.resolve();
 
   constructor(connection: SpendSource, observer: SpendObserver, pendingOrder: Order | null) {
     this.#connection = connection;
@@ -33,6 +39,11 @@ export class Spender {
 
   get isPending(): boolean {
     return this.#pendingOrder !== null;
+  }
+
+  /** Resolves once the wallet has recorded the report of the latest success. */
+  async waitForFinish(): Promise<void> {
+    await this.#finishing;
   }
 
   /** Throws if a spend is pending. */
@@ -46,7 +57,7 @@ export class Spender {
   /** Runs `send`, which starts the spend of `order`. */
   async spend(order: Order, send: () => Promise<Spent>): Promise<Spent> {
     this.checkIdle();
-    return (this.#attempt = this.#runAttempt(order, send()));
+    return (this.#attempt = this.#runAttempt(order, send, true));
   }
 
   /** Tells a new title of the pending spend. */
@@ -56,17 +67,17 @@ export class Spender {
 
   /** Returns the result of the pending spend, or null if there is none. Concurrent callers share one attempt. */
   async resumeSpend(): Promise<Spent | null> {
-    return (
-      this.#pendingOrder && (this.#attempt ??= this.#runAttempt(this.#pendingOrder, this.#connection.resumeSpend()))
-    );
+    const send = () => this.#connection.resumeSpend();
+    return this.#pendingOrder && (this.#attempt ??= this.#runAttempt(this.#pendingOrder, send, false));
   }
 
-  async #runAttempt(order: Order, reply: Promise<Spent>): Promise<Spent> {
+  /** With `isAwaited`, the page gets the result even if its title has closed. */
+  async #runAttempt(order: Order, send: () => Promise<Spent>, isAwaited: boolean): Promise<Spent> {
     this.#pendingOrder = order;
     this.#observer.reportStatus({ ...order, state: "pending" });
     let spent: Spent;
     try {
-      spent = await reply;
+      spent = await this.#finishing.then(send);
     } catch (cause) {
       const error = convertError(cause);
       // A closed connection has no methods, and the next one finds the spend in the wallet.
@@ -76,9 +87,11 @@ export class Spender {
       throw error;
     }
     await this.#observer.applySpent(spent);
-    this.#pendingOrder = null;
+    const isReported = this.#observer.reportStatus({ ...order, state: "completed" }) || isAwaited;
+    if (isReported) this.#pendingOrder = null;
     this.#attempt = undefined;
-    this.#observer.reportStatus({ ...order, state: "completed" });
+    // If this fails, a later page reports the same result again.
+    this.#finishing = this.#connection.finishSpend(isReported).catch(() => undefined);
     return spent;
   }
 }

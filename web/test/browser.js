@@ -62,6 +62,17 @@ export async function openTab(context) {
   return page;
 }
 
+/** Runs in a page, and sets its clock and that of the module. */
+export function shiftClock(offsetMs) {
+  const { now } = Date;
+  window.Date = class extends Date {
+    constructor(...values) {
+      super(...(values.length > 0 ? values : [now() + offsetMs]));
+    }
+    static now = () => now() + offsetMs;
+  };
+}
+
 /** A tab that shows the cluster's player page. */
 export class Player {
   /** The uncaught exceptions of the page. */

@@ -28,9 +28,30 @@ for (const hasTick of [true, false]) {
   });
 }
 
-test("expected failure, K44: without a ticket, a slow clock keeps an entitlement that has ended", (t) => {
+test("a step of the clock ends an entitlement only once the ledger says so", (t) => {
+  const { holder, clock, expiresAtMs } = createHolder(t, HOUR_MS);
+  holder.setClockOffset(2 * HOUR_MS);
+  clock.errorMs = 0;
+  assert.ok(holder.remainingMs > 60_000 && holder.remainingMs <= 90_000);
+  assert.equal(holder.takeDueCheck(), true);
+  // The device may instead have been suspended beyond the end.
+  holder.recordReply(expiresAtMs, false);
+  assert.equal(holder.current, undefined);
+});
+
+test("a step of the clock does not restore an entitlement that had ended", (t) => {
+  const { holder, clock } = createHolder(t, -1000);
+  holder.setClockOffset(2 * HOUR_MS);
+  clock.errorMs = 0;
+  assert.equal(holder.current, undefined);
+});
+
+test("a gateway's time ends an entitlement on a slow clock, and an early one does not extend it", (t) => {
   const { holder, expiresAtMs } = createHolder(t, -60_000);
   // The last quote came before the end.
   holder.recordReply(expiresAtMs, true);
-  assert.deepEqual([holder.current !== undefined, holder.takeDueCheck()], [true, false]);
+  for (const timeMs of [expiresAtMs + 60_000, expiresAtMs - HOUR_MS, NaN]) {
+    holder.recordServerTime(timeMs);
+    assert.equal(holder.current, undefined);
+  }
 });

@@ -79,7 +79,7 @@ describe("a page's connection", { skip: findSkipReason("chrome"), concurrency: 4
       assert.equal(proxy.sockets.size, 1);
       viewer.run("disconnect");
       await waitUntil("it has disconnected", () => proxy.sockets.size === 0);
-      assert.deepEqual([proxy.requests, viewer.state.errors], [["/v1/connect"], []]);
+      assert.deepEqual([proxy.requests, viewer.state.errors, viewer.state.fatalErrors], [["/v1/connect"], [], []]);
       spentByAccount.set(viewer.account, spent);
       t.diagnostic(`${proxy.frames.length} frames`);
     };

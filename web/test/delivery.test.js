@@ -130,6 +130,10 @@ describe(
         viewer.cdn.intercept = ({ path }) => isVideoSegment(path, 11) && { alter: flipLastBit };
         viewer.run("loadNext", { url: viewer.config.url.replace("simple", title ?? "simple"), title });
         await waitForError(viewer, "integrity");
+        assert.deepEqual(
+          viewer.state.fatalErrors.filter((error) => error.startsWith("loadNext")),
+          [],
+        );
       });
     }
 

@@ -1,7 +1,7 @@
 // A page plays premium for as long as the ledger says, whatever its clock, its storage and its cookies hold.
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
-import { findSkipReason, launchBrowser } from "./browser.js";
+import { findSkipReason, launchBrowser, shiftClock } from "./browser.js";
 import { Site } from "./site/site.js";
 import { HEIGHTS, HIGH_ESTIMATE, publishTitle } from "./site/titles.js";
 
@@ -11,17 +11,6 @@ const [STANDARD_HEIGHT, PREMIUM_HEIGHT] = HEIGHTS.slice(1);
 const isPremiumSegment = ({ path }) => path.includes("chunk-stream2");
 const readToken = ({ url, headers }) => /entitlement=([\w-]+)/.exec(`${url} ${headers.cookie}`)?.[1];
 const readExpiryMs = (token) => 1000 * Number(Buffer.from(token, "base64url").readBigInt64LE(16));
-
-/** Runs in a page. */
-function shiftClock(offsetMs) {
-  const { now } = Date;
-  window.Date = class extends Date {
-    constructor(...values) {
-      super(...(values.length > 0 ? values : [now() + offsetMs]));
-    }
-    static now = () => now() + offsetMs;
-  };
-}
 
 describe("a page's entitlement", { skip: findSkipReason("chrome"), concurrency: 4 }, () => {
   let site, browser;
@@ -78,6 +67,19 @@ describe("a page's entitlement", { skip: findSkipReason("chrome"), concurrency: 
       await waitForHeight(viewer, PREMIUM_HEIGHT);
     });
   }
+
+  test("ends by the service's clock on a device whose clock is 2 hours slow, without peers", async (t) => {
+    // A rendition that the player never requests cannot be refused.
+    const config = { hlsConfig: { startLevel: 0 }, options: { settings: { originOnly: true } } };
+    const viewer = await createViewer(t, { clockOffsetMs: -2 * HOUR_MS, ...config });
+    await (await viewer.open(browser)).waitUntil("it is connected", ({ statistics }) => statistics?.connected);
+    const grant = await viewer.page.evaluate(async (amount) => {
+      window.player.loadLevel = 0;
+      return (await window.chunkpay.spend("quality", amount)).entitlement;
+    }, 1000);
+    await viewer.waitUntil("premium has ended", () => viewer.page.evaluate(() => !window.chunkpay.entitlement));
+    assert.deepEqual([Date.now() >= grant.expiresAtMs, viewer.state.errors], [true, []]);
+  });
 
   for (const [player, clockOffsetMs] of [
     ["dash", 0],

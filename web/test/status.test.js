@@ -1,7 +1,7 @@
 // What the player page says is true while the nodes of its cluster are paused and killed.
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
-import { findSkipReason, launchBrowser, openTab, Player } from "./browser.js";
+import { findSkipReason, launchBrowser, openTab, Player, shiftClock } from "./browser.js";
 import { Cluster, waitUntil } from "./cluster.js";
 
 describe("the player page's status", { skip: findSkipReason("chrome") }, () => {
@@ -146,15 +146,37 @@ describe("the player page's status", { skip: findSkipReason("chrome") }, () => {
 
   test("says that premium has ended, and continues in standard quality", async () => {
     await cluster.run("deposit", "expiring", 1_000_000);
-    // The amount buys 36 s. A step of the page's clock would not end the entitlement, since the ledger confirms it.
-    await cluster.run("spend", "expiring", 5_000, "--on", "quality");
     const viewer = await Player.open(browser, cluster, "expiring");
-    await viewer.playFrom(0, "720p");
-    await viewer.waitUntil("it plays premium", () => window.video.videoHeight === 720);
+    await viewer.waitForConnection();
+    // Each purchase adds 9 s. They last until premium plays, however long that takes.
+    const selectPremium = async () => {
+      let { entitlement } = await window.chunkpay.getQuote();
+      if (!(entitlement?.expiresAtMs > Date.now() + 10_000))
+        ({ entitlement } = await window.chunkpay.spend("quality", 1250));
+      if (window.hls.manualLevel !== 2) window.hls.nextLevel = 2;
+      return window.video.videoHeight === 720 && window.notice.textContent === "" && entitlement.expiresAtMs;
+    };
+    const expiresAtMs = await viewer.waitUntil("it plays premium", selectPremium);
     await waitForText(viewer.page, /premium time has ended/);
+    // A ticket's time is in whole seconds.
+    assert.ok(Date.now() > expiresAtMs - 1000);
     await viewer.waitUntil("it plays standard quality", () => window.video.videoHeight < 720);
     assert.ok(await viewer.page.evaluate(() => window.quality.querySelector("[value='2']").disabled));
     await viewer.close();
+  });
+
+  test("keeps premium and the chosen quality when the clock is set forward", async () => {
+    await cluster.run("deposit", "stepping", 1_000_000);
+    await cluster.run("spend", "stepping", 500_000, "--on", "quality");
+    const viewer = await Player.open(browser, cluster, "stepping");
+    await viewer.playFrom(0, "720p");
+    await viewer.waitForConnection();
+    // No quote returns while the page checks the entitlement several times.
+    await viewer.page.evaluate(() => (WebSocket.prototype.send = () => undefined));
+    await viewer.page.evaluate(shiftClock, 7_200_000);
+    await viewer.page.evaluate(() => new Promise((resolve) => setTimeout(resolve, 1000)));
+    assert.deepEqual(await viewer.page.evaluate(() => [window.notice.textContent, window.hls.manualLevel]), ["", 2]);
+    await viewer.page.close();
   });
 
   test("a notice is in plain words, and clears", async () => {

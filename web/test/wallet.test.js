@@ -24,6 +24,20 @@ async function addUnusableWallets(account) {
   await new Promise((resolve) => (transaction.oncomplete = resolve));
 }
 
+/** Runs in a page. The save of an entitlement, which precedes the report of its purchase, never ends. */
+function stallEntitlementSave() {
+  const { put } = IDBObjectStore.prototype;
+  IDBObjectStore.prototype.put = function (value, key) {
+    if (!value?.token) return put.call(this, value, key);
+    Object.defineProperty(this.transaction, "oncomplete", {
+      set() {
+        window.isSaveStalled = true;
+      },
+    });
+    return this.get(key);
+  };
+}
+
 describe("the wallets of a browser", { skip: findSkipReason("chrome"), concurrency: 5 }, () => {
   let site, browser;
   let deviceCount = 0;
@@ -52,11 +66,11 @@ describe("the wallets of a browser", { skip: findSkipReason("chrome"), concurren
       account,
       proxy,
       /** Opens a tab whose page names the account `name`, and logs in as `loginAccount`. */
-      async openTab({ name = account, loginAccount = name, upload = false, ...config } = {}) {
+      async openTab({ name = account, loginAccount = name, upload = false, prepareTab, ...config } = {}) {
         const { token } = await site.cluster.run("login-token", loginAccount);
         const options = { swarm: { gatewayUrl: proxy.url, socketUrl, account: name, token }, settings: { upload } };
         const tab = await site.createViewer({ title: account, bufferSeconds: upload ? 80 : 10, options, ...config });
-        await tab.open(browser, context);
+        await Object.assign(tab, { prepareTab }).open(browser, context);
         // The context closes the tab.
         tab.dispose = () => Promise.resolve(tab.cdn.stop());
         return tab;
@@ -68,6 +82,18 @@ describe("the wallets of a browser", { skip: findSkipReason("chrome"), concurren
   const readCash = async (account) => (await site.cluster.run("balance", account)).cash;
   const waitForCash = (account, expected) =>
     waitUntil(`${account} has ${expected}`, async () => (await readCash(account)) >= expected);
+
+  const startSeeder = (tab, options, settings) =>
+    tab.page.evaluate(
+      async ({ publisherKey, swarm }, settings) => {
+        const { Seeder } = await import("/dist/index.js");
+        const login = () => swarm.token;
+        window.seeder = new Seeder({ publisherKey, titlesUrl: "/titles/", settings, swarm: { ...swarm, login } });
+        await window.seeder.getStatistics();
+      },
+      options,
+      settings,
+    );
 
   async function openUploader(device, config) {
     const tab = await device.openTab({ upload: true, ...config });
@@ -153,11 +179,7 @@ describe("the wallets of a browser", { skip: findSkipReason("chrome"), concurren
     const earned = await earnIntoOutage(device, tab);
     await tab.page.close();
     device.proxy.setDown(false);
-    const plainTab = await device.openTab({ isPlain: true });
-    await plainTab.page.evaluate(async ({ publisherKey, swarm }) => {
-      const { Seeder } = await import("/dist/index.js");
-      new Seeder({ publisherKey, titlesUrl: "/titles/", swarm: { ...swarm, login: () => swarm.token } });
-    }, tab.config.options);
+    await startSeeder(await device.openTab({ isPlain: true }), tab.config.options);
     await waitForCash(device.account, earned);
   });
 
@@ -236,9 +258,10 @@ describe("the wallets of a browser", { skip: findSkipReason("chrome"), concurren
     return tab;
   }
 
-  for (const [name, hasTitle] of [
+  for (const [name, hasTitle, hasSeeder] of [
     ["has only connected", false],
     ["has closed its title", true],
+    ["serves a closed title", true, true],
   ]) {
     test(`a tab that ${name} leaves the payment of a closed tab to the tab that plays`, async (t) => {
       const device = await createDevice(t);
@@ -246,11 +269,14 @@ describe("the wallets of a browser", { skip: findSkipReason("chrome"), concurren
       const tab = await interruptSpend(device);
       device.proxy.setDown(true);
       await tab.page.close();
-      const idleTab = await device.openTab({ connectsFirst: !hasTitle });
+      const idleTab = await device.openTab({ connectsFirst: !hasTitle, upload: hasSeeder });
       if (hasTitle) {
         await idleTab.waitUntil("it reports the payment", ({ spendStates }) => spendStates?.length > 0);
+        if (hasSeeder) await startSeeder(idleTab, idleTab.config.options, { upload: true, serveEarlierTitles: true });
         idleTab.run("close");
         await idleTab.waitUntil("it is closed", ({ isClosed }) => isClosed);
+        if (hasSeeder)
+          assert.deepEqual((await idleTab.page.evaluate(() => window.seeder.getStatistics())).titles, [device.account]);
       } else {
         await idleTab.waitUntil("it has a connection", () => idleTab.page.evaluate(() => "startPlayback" in window));
       }
@@ -273,7 +299,7 @@ describe("the wallets of a browser", { skip: findSkipReason("chrome"), concurren
     await waitForCash(device.account, earned);
   });
 
-  test("expected failure, K46: a payment that was stored under the name of another account is not resumed", async (t) => {
+  test("a payment that was stored under the name of another account is completed by its own", async (t) => {
     const device = await createDevice(t);
     const loginAccount = `${device.account}-other`;
     await site.cluster.run("deposit", loginAccount, CASH);
@@ -282,9 +308,39 @@ describe("the wallets of a browser", { skip: findSkipReason("chrome"), concurren
       await waitForConnection(tab);
       return tab.page.evaluate(() => window.chunkpay.resumeSpend().catch(({ code }) => code));
     };
-    await resumeSpend(await device.openTab());
+    const namedTab = await device.openTab();
+    await namedTab.waitUntil("it has given the payment up", ({ spendStates }) => spendStates?.includes("unknown"));
+    await namedTab.page.close();
+    // This tab finds the wallet unassigned, and must leave it.
+    assert.equal(await resumeSpend(await device.openTab()), null);
+    assert.equal(await readCash(loginAccount), CASH);
     const payerTab = await device.openTab({ name: loginAccount });
-    assert.deepEqual([await resumeSpend(payerTab), payerTab.state.spendStates], [null, []]);
+    await payerTab.waitUntil("it reports the payment", ({ spendStates }) => spendStates?.at(-1) === "completed");
+    assert.equal(await readCash(loginAccount), CASH - 7 * QUALITY_PRICE);
+  });
+
+  test("a payment is reported by a later page if each earlier one ends between the reply and its report", async (t) => {
+    const device = await createDevice(t);
+    await site.cluster.run("deposit", device.account, CASH);
+    const prepareTab = (page) => page.evaluateOnNewDocument(stallEntitlementSave);
+    const spend = (amount) => window.chunkpay.spend("quality", amount).then(() => "ok");
+    for (const isBuyer of [true, false]) {
+      const tab = await device.openTab({ prepareTab });
+      await waitForConnection(tab);
+      if (isBuyer) await tab.page.evaluate((amount) => void window.chunkpay.spend("quality", amount), QUALITY_PRICE);
+      await tab.waitUntil("it has the reply", () => tab.page.evaluate(() => window.isSaveStalled));
+      await tab.page.close();
+    }
+    const laterTab = await device.openTab();
+    await laterTab.waitUntil("it reports the payment", ({ spendStates }) => spendStates?.at(-1) === "completed");
+    assert.equal(await readCash(device.account), CASH - QUALITY_PRICE);
+    // A reported payment neither blocks the next one nor is reported again.
+    for (let count = 0; count < 2; count++) assert.equal(await laterTab.page.evaluate(spend, QUALITY_PRICE), "ok");
+    await laterTab.page.evaluate(() => (window.player.destroy(), window.chunkpay.constructor.disconnect()));
+    const lastTab = await device.openTab();
+    await waitForConnection(lastTab);
+    assert.equal(await lastTab.page.evaluate(() => window.chunkpay.resumeSpend()), null);
+    assert.deepEqual([lastTab.state.spendStates, await readCash(device.account)], [[], CASH - 3 * QUALITY_PRICE]);
   });
 
   test("a payment that a closed tab left is reported during an outage, blocks others, and ends after it", async (t) => {

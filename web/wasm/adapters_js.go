@@ -107,9 +107,11 @@ func buildClientConfig(swarm, wallet js.Value) client.Config {
 		Dialer: client.BrowserDialer{FormatURL: func(address string) string {
 			return swarm.Call("formatSocketUrl", address).String()
 		}},
-		Wallet:   walletStore{wallet},
-		UseCash:  swarm.Get("useCash").Bool(),
-		Handlers: client.Handlers{Refused: func(refusal *client.Error) { swarm.Call("reportError", convertError(refusal)) }},
+		Wallet:  walletStore{wallet},
+		UseCash: swarm.Get("useCash").Bool(),
+		// The page may end between the ledger's reply and its own report.
+		KeepSpendResult: true,
+		Handlers:        client.Handlers{Refused: func(refusal *client.Error) { swarm.Call("reportError", convertError(refusal)) }},
 	}
 	if addresses := convertArray(swarm.Get("gatewayAddresses"), js.Value.String); len(addresses) == 1 {
 		config.Address = addresses[0]

@@ -15,7 +15,7 @@ const accountCheckInterval = time.Second
 // openConnection implements Core.connect.
 func openConnection(arguments []js.Value) (any, error) {
 	config, observer := buildClientConfig(arguments[0], arguments[1]), arguments[2]
-	config.Handlers.Connected = func(client.Welcome) { observer.Call("handleLogin") }
+	config.Handlers.Connected = func(welcome client.Welcome) { observer.Call("handleLogin", welcome.Account.String()) }
 	config.Handlers.Ticket = func(ticket *client.Ticket) {
 		now := time.Now()
 		observer.Call("handleClockOffset", ticket.ServiceTime(now).Sub(now).Milliseconds())

@@ -6,6 +6,7 @@ import (
 	"syscall/js"
 
 	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/viewer/jsbridge"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -17,7 +18,8 @@ type clientMethod func(ctx context.Context, viewer *client.Client, arguments []j
 func addMoneyMethods(viewer *client.Client, methods map[string]method) map[string]method {
 	for name, run := range map[string]clientMethod{
 		"getBalance": getBalance, "getQuote": getQuote, "redeem": redeemTokens,
-		"spend": spendCash, "getPendingSpend": getPendingSpend, "resumeSpend": resumeSpend, "adoptWallet": adoptWallet,
+		"spend": spendCash, "getPendingSpend": getPendingSpend, "resumeSpend": resumeSpend, "acknowledgeSpend": acknowledgeSpend,
+		"adoptWallet": adoptWallet,
 	} {
 		methods[name] = func(arguments []js.Value) (any, error) {
 			ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
@@ -80,6 +82,10 @@ func resumeSpend(ctx context.Context, viewer *client.Client, _ []js.Value) (any,
 	return convertSpent(spent), err
 }
 
+func acknowledgeSpend(ctx context.Context, viewer *client.Client, _ []js.Value) (any, error) {
+	return nil, viewer.AcknowledgeSpend(ctx)
+}
+
 // inspectWallet implements Core.inspectWallet.
 func inspectWallet(arguments []js.Value) (any, error) {
 	config := buildClientConfig(arguments[0], arguments[1])
@@ -94,7 +100,7 @@ func inspectWallet(arguments []js.Value) (any, error) {
 	}
 	viewer.Abort()
 	order, _ := getPendingSpend(context.Background(), viewer, nil)
-	return map[string]any{"order": order, "hasTokens": viewer.Stats().PendingRedemptions > 0}, nil
+	return map[string]any{"account": viewer.Account().String(), "order": order, "hasTokens": viewer.Stats().PendingRedemptions > 0}, nil
 }
 
 // adoptWallet implements CoreConnection.adoptWallet. What it cannot move stays in the wallet.
@@ -115,20 +121,30 @@ func drainWallet(arguments []js.Value) (any, error) {
 	defer cancel()
 	ctx, release := newSignalContext(ctx, arguments[3])
 	defer release()
-	var spent any
 	var spendErr error
-	if arguments[2].Bool() {
-		spent, spendErr = resumeSpend(ctx, viewer, nil)
+	if observer := arguments[2]; observer.Truthy() {
+		spendErr = reportResumedSpend(ctx, viewer, observer)
 	}
 	// Lost earnings have reached the page through Handlers.Refused, and the rest stays in the wallet.
 	_ = viewer.Close(ctx)
 	result := map[string]any{"isOfOtherAccount": hasOtherAccount(ctx, viewer)}
 	if spendErr != nil {
 		result["error"] = convertError(spendErr)
-	} else if spent != nil {
-		result["spent"] = spent
 	}
 	return result, nil
+}
+
+// reportResumedSpend resumes the pending spend, and removes it from the wallet once observer has reported its success.
+func reportResumedSpend(ctx context.Context, viewer *client.Client, observer js.Value) error {
+	spent, err := resumeSpend(ctx, viewer, nil)
+	if err != nil {
+		return err
+	}
+	// After a failure from here on, the spend stays in the wallet, and a later page reports it again.
+	if isReported, err := jsbridge.Await(context.WithoutCancel(ctx), observer, "handleSpent", spent); err == nil && isReported.Truthy() {
+		_ = viewer.AcknowledgeSpend(context.WithoutCancel(ctx))
+	}
+	return nil
 }
 
 // hasOtherAccount reports whether viewer has stopped at a login of another account than its wallet's.

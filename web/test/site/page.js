@@ -174,12 +174,13 @@ async function start() {
         dash: library.attachDash,
         videojs: library.attachVideojs,
       }[config.player];
+      const recordFailure = (error) => state.fatalErrors.push(`loadNext: ${error.name ?? "Shaka"} ${error.code}`);
       if (title) {
         chunkpay = createChunkpay(library, { options: { ...config.options, title, titleUrl: url } });
         attach(chunkpay, player, window.shaka);
       }
-      if (config.player === "hls") (player.loadSource(url), video.play().catch(() => undefined));
-      if (config.player === "shaka") player.load(url).catch(() => undefined);
+      if (config.player === "hls") (player.loadSource(url), video.play().catch(recordFailure));
+      if (config.player === "shaka") player.load(url).catch(recordFailure);
       if (config.player === "dash") player.attachSource(url);
       if (config.player === "videojs") player.src({ src: url, type: player.currentType() });
     },
