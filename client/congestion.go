@@ -64,8 +64,12 @@ func (n *connection) recordReplyTime(replyTime time.Duration, now time.Time) {
 	}
 	// A link that has recovered from a late reply has proved as much as an old one.
 	isStable := now.Sub(link.openedAt) >= stableConnectionAge || !link.probeAt.IsZero() && replyTime < uncongestedReplyTime
-	if !n.detectCongestion(replyTime, now) && link.outage.lastRequest == nil && isStable {
+	switch isTimely := !n.detectCongestion(replyTime, now) && link.outage.lastRequest == nil; {
+	case isTimely && isStable:
 		n.resetBackoff()
+	case isTimely && replyTime < uncongestedReplyTime && n.replacer.notBefore.After(link.openedAt.Add(stableConnectionAge)):
+		// An idle client gets no further reply by which the link could prove itself.
+		n.replacer.notBefore = link.openedAt.Add(stableConnectionAge)
 	}
 }
 

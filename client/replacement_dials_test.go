@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 func TestConsecutiveSlowRepliesCauseFewDials(t *testing.T) {
@@ -63,6 +64,20 @@ func TestOneLateReplyDoesNotBlockALaterFailover(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), failoverTarget)
 		defer cancel()
 		testutil.Must(client.GetBalance(ctx))
+	})
+}
+
+// The first link hangs before it is stable, and the only reply on the second comes before that is.
+func TestIdleClientLeavesASecondHungGateway(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		client := f.startClient("alice")
+		for range 3 {
+			f.interceptNext(1, protocol.TypeGetBalance, nil, true)
+			start := time.Now()
+			requireBalanceRead(t, client)
+			testutil.RequireEqual(t, "latency", time.Since(start).Round(time.Second), requestFailoverDelay)
+			advanceTime(stableConnectionAge)
+		}
 	})
 }
 

@@ -339,3 +339,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K203: a broker with an unconfirmed clock took its shards back every 10 s](K203-unconfirmed-broker-retakes-shards.md)
 - [K204: one gateway with a wrong clock stopped all new logins](K204-gateway-with-wrong-clock.md)
 - [K197: Shaka 5.0 played a stitcher's interstitial through a remote element](K197-remote-interstitial.md)
+- [K205: a restart of `watch` ended a title that is redirected or imports a variable](K205-routes-after-a-restart.md)
+- [K206: a client that had moved did not leave its next hung gateway](K206-second-hung-gateway.md)
+- [K207: `premiere` accepted a title beside a clear, unlisted video](K207-premiere-with-an-unlisted-file.md)

@@ -36,6 +36,7 @@ func listWithheldKeys(ctx context.Context, originDirectory string, title *manife
 	// The top playlists come first, so that the others can import their variables.
 	paths := slices.DeleteFunc(slices.Clone(files), func(name string) bool { return !playlist.IsHLSPath(name) })
 	imports, mediaByPath := map[string]string{}, map[string][]playlist.Reference{}
+	var assets []*url.URL
 	for index := 0; index < len(paths); index++ {
 		name := paths[index]
 		data, err := fs.ReadFile(titles, title.Name()+"/"+name)
@@ -55,6 +56,9 @@ func listWithheldKeys(ctx context.Context, originDirectory string, title *manife
 		}
 		keys = append(keys, playlistKeys...)
 		for _, reference := range document.References {
+			if reference.Role == playlist.Asset {
+				assets = append(assets, playlist.Resolve(&url.URL{Path: name}, reference.URL))
+			}
 			for _, named := range listPossiblePaths(name, reference.URL) {
 				if reference.Role.IsMedia() && !reference.IsPlaceholder {
 					mediaByPath[named] = append(mediaByPath[named], reference)
@@ -78,6 +82,10 @@ func listWithheldKeys(ctx context.Context, originDirectory string, title *manife
 		if err := checkUnlistedRanges(filepath.Join(originDirectory, title.Name(), filepath.FromSlash(name)), mediaByPath[name]); err != nil {
 			return nil, fmt.Errorf("%s: %w", name, err)
 		}
+	}
+	isListed := func(name string) bool { return mediaByPath[name] != nil || slices.Contains(files, name) }
+	if err := checkUnlistedFiles(filepath.Join(originDirectory, title.Name()), title.Name(), isListed, assets); err != nil {
+		return nil, err
 	}
 	slices.Sort(keys)
 	return slices.Compact(keys), nil

@@ -139,3 +139,22 @@ func TestMediaOutsideTheListedRangesIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// A title that is published in place keeps the other files of its directory, and the origin serves them.
+func TestUnlistedFileOnTheOriginIsRefused(t *testing.T) {
+	const interstitial = `#EXT-X-DATERANGE:ID="1",CLASS="com.apple.hls.interstitial",X-ASSET-LIST="adverts/list.json"` + "\n"
+	directory := t.TempDir()
+	publishtest.Publish(t, publishtest.WriteFiles(t, map[string]string{
+		"index.m3u8": "#EXTM3U\n" + interstitial + remoteKey + "#EXTINF:4,\n0.ts\n#EXT-X-ENDLIST\n", "0.ts": publishtest.GenerateBytes(0, 1000),
+		"adverts/list.json": `{"ASSETS":[{"URI":"a.m3u8"}]}`, "adverts/a.m3u8": "#EXTM3U\n#EXTINF:4,\n0.ts\n#EXT-X-ENDLIST\n", "adverts/0.ts": "advert",
+	}), "finale", directory)
+	testutil.Must(Add(t.Context(), directory, publishtest.PublicKeys[0], newRequest()))
+	for _, name := range []string{"source.mp4", "adverts/clear.ts"} {
+		path := filepath.Join(directory, "finale", name)
+		testutil.RequireNoError(t, os.WriteFile(path, []byte("clear video"), 0o644))
+		if _, err := Add(t.Context(), directory, publishtest.PublicKeys[0], newRequest()); err == nil || !strings.Contains(err.Error(), name) {
+			t.Errorf("the error is %v, expected one that names %s", err, name)
+		}
+		testutil.RequireNoError(t, os.Remove(path))
+	}
+}

@@ -99,3 +99,19 @@ func (l *Layout) readCompanion(titlePath string, role playlist.Role) (nested []e
 	}
 	return nested, err
 }
+
+// ListAssetFiles returns the files in the directory of the installed title name that assets lead to. Each
+// is the URL of an interstitial, a list of them or session data, and is absolute or relative to directory.
+func ListAssetFiles(directory, name string, assets []*url.URL) ([]string, error) {
+	realPath, err := resolveRealPath(directory)
+	if err != nil {
+		return nil, err
+	}
+	layout := &Layout{directory: titleDirectory(realPath)}
+	for _, asset := range assets {
+		if manifest.ValidatePath(strings.TrimPrefix(asset.Path, origin.TitlesPath+name+"/")) == nil {
+			layout.externals = append(layout.externals, externalReference{asset, playlist.Asset, location{asset.Path, 1}})
+		}
+	}
+	return layout.listCompanions(name, KeysExternal)
+}

@@ -235,6 +235,44 @@ func TestRedirectedPlaylistKeepsItsSegmentsVerified(t *testing.T) {
 	first.requireURIs(t, ".ts")
 }
 
+// A player keeps its playlists, and the CDN would redirect a new request elsewhere.
+func TestRedirectedTitleWithVariablesPlaysAfterRestarts(t *testing.T) {
+	media := formatMedia(`#EXT-X-DEFINE:IMPORT="version"`, "0.ts?v={$version}", "1.ts?v={$version}")
+	files := signFiles(t, map[string]string{
+		"master.m3u8": "#EXTM3U\n" + `#EXT-X-DEFINE:NAME="version",VALUE="1"` + "\n#EXT-X-STREAM-INF:BANDWIDTH=1\na/v.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\nb/v.m3u8\n",
+		"a/v.m3u8":    media, "a/0.ts": "a0", "a/1.ts": "a1", "b/v.m3u8": media, "b/0.ts": "b0", "b/1.ts": "b1",
+	})
+	first, edge := startCDN(t), startCDN(t)
+	for path, content := range files {
+		if strings.HasPrefix(path, "chunkpay.") {
+			first.addFiles("/t/", map[string]string{path: content})
+		}
+	}
+	first.setIntercept(func(writer http.ResponseWriter, request *http.Request) bool {
+		isEntry := request.URL.Path == "/t/master.m3u8"
+		if isEntry {
+			http.Redirect(writer, request, edge.URL+"/session/master.m3u8", http.StatusFound)
+		}
+		return isEntry
+	})
+	files["a/1.ts"] = "XX"
+	edge.addFiles("/session/", files)
+	fixture := newFixture(t, first.URL+"/t/")
+	viewer, firstURL := fixture.startViewer(t)
+	variants := listURLs(t, viewer.FormatEntryURL(firstURL))
+	segments := listURLs(t, variants[0])
+	first.setIntercept(nil)
+	for range 2 {
+		testutil.RequireNoError(t, viewer.Close(t.Context()))
+		var baseURL string
+		viewer, baseURL = fixture.startViewer(t)
+		moveURL := strings.NewReplacer(firstURL, baseURL).Replace
+		testutil.RequireEqual(t, "next segment", requireBody(t, moveURL(segments[0])), "a0")
+		requireStatus(t, moveURL(segments[1]), http.StatusBadGateway)
+		testutil.RequireEqual(t, "segment of the other variant", requireBody(t, listURLs(t, moveURL(variants[1]))[1]), "b1")
+	}
+}
+
 func TestSecondCDNServesWhileTheFirstIsDown(t *testing.T) {
 	first, second := startCDN(t), startCDN(t)
 	files := maps.Clone(simpleTitle)

@@ -61,7 +61,7 @@ func (v *Viewer) handleRequest(writer http.ResponseWriter, request *http.Request
 		http.Error(writer, fmt.Sprintf("no playlist of the title refers to %s", request.URL.Path), http.StatusNotFound)
 	default:
 		current := &exchange{resource: v.routes.findResource(target), writer: &deferredResponse{ResponseWriter: writer}, request: request, requested: target}
-		if v.stitching != nil && hasKeyPrefix && current.isUnknown {
+		if v.stitching != nil && hasKeyPrefix && current.isUnknown && !isDocument(current.role) {
 			current.role = playlist.Key
 		}
 		current.localRoot = "http://" + request.Host + v.pathPrefix

@@ -40,6 +40,9 @@ func (v *Viewer) servePlaylist(current *exchange) error {
 	if err != nil {
 		return err
 	}
+	if formatResourceKey(current.requested) == formatResourceKey(v.entryURL) {
+		v.routes.dropEarlierRoutes()
+	}
 	name := httpsource.DescribeURL(served.finalURL)
 	served.Document, err = playlist.Parse(name, data, playlist.Environment{Imports: current.imports, Query: served.finalURL.Query()})
 	switch {
@@ -52,7 +55,9 @@ func (v *Viewer) servePlaylist(current *exchange) error {
 		if err := v.addResource(current.request.Context(), served.finalURL, moved); err != nil {
 			return err
 		}
-		http.Redirect(current.writer, current.request, served.localRoot+v.routes.formatLocalURI(served.finalURL), http.StatusFound)
+		location := served.localRoot + v.routes.formatLocalURI(served.finalURL)
+		v.routes.saveRoutes()
+		http.Redirect(current.writer, current.request, location, http.StatusFound)
 		return nil
 	default:
 		if data, err = v.rewritePlaylist(served, data); err == nil && served.isStitched {
@@ -62,6 +67,7 @@ func (v *Viewer) servePlaylist(current *exchange) error {
 			return err
 		}
 	}
+	v.routes.saveRoutes()
 	contentType := origin.FindContentType(".m3u8")
 	if served.IsMPD() {
 		contentType = origin.FindContentType(".mpd")

@@ -41,8 +41,9 @@ type routeTable struct {
 	titleURL *url.URL
 	// bases holds the title's directory and the signed bases, the longest first.
 	// signedBases holds the latter as written.
-	// These three do not change once the Viewer has started.
+	// These three and file do not change once the Viewer has started.
 	bases, signedBases, basePatterns []string
+	file                             *routeFile
 
 	mutex sync.Mutex
 	// origins holds the scheme and host of each URL that the player has been given.
@@ -53,12 +54,20 @@ type routeTable struct {
 	fileURLs map[string]*url.URL
 	// movedBases redirects the read-ahead after the player has changed to another base.
 	movedBases map[string]string
+	// underivable holds the part of resources that a later run needs.
+	underivable map[string]savedResource
+	earlier     savedRoutes
+}
+
+func isDocument(role playlist.Role) bool {
+	return role == playlist.Rendition || role == playlist.Steering
 }
 
 func newRouteTable(titleURL *url.URL) *routeTable {
 	return &routeTable{
 		titleURL: titleURL, bases: []string{httpsource.DescribeURL(titleURL)},
 		origins: map[url.URL]bool{}, resources: map[string]resource{}, fileURLs: map[string]*url.URL{}, movedBases: map[string]string{},
+		underivable: map[string]savedResource{},
 	}
 }
 
@@ -175,7 +184,7 @@ func (r *routeTable) parseLocalURI(uri string) *url.URL {
 func (r *routeTable) hasOrigin(target *url.URL) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.origins[url.URL{Scheme: target.Scheme, Host: target.Host}]
+	return r.origins[url.URL{Scheme: target.Scheme, Host: target.Host}] || slices.Contains(r.earlier.Origins, [2]string{target.Scheme, target.Host})
 }
 
 // formatResourceKey omits empty path elements, which some players remove and others keep.
@@ -188,7 +197,6 @@ func (r *routeTable) addResource(target *url.URL, added resource) error {
 	defer r.mutex.Unlock()
 	key := formatResourceKey(target)
 	if known, exists := r.resources[key]; exists {
-		isDocument := func(role playlist.Role) bool { return role == playlist.Rendition || role == playlist.Steering }
 		if known.titlePath != added.titlePath || known.role != added.role && (isDocument(known.role) || isDocument(added.role)) {
 			return fmt.Errorf("%s is named both as %s and as %s, or for two purposes",
 				httpsource.DescribeURL(target), httpsource.DescribeURL(known.logicalURL), httpsource.DescribeURL(added.logicalURL))
@@ -198,14 +206,18 @@ func (r *routeTable) addResource(target *url.URL, added resource) error {
 		}
 	}
 	r.resources[key] = added
+	r.recordUnderivableLocked(target, added)
 	return nil
 }
 
-// findResource describes a URL that no playlist has named as a Segment.
+// findResource describes a URL that no playlist of any run has named as a Segment.
 func (r *routeTable) findResource(target *url.URL) resource {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if found, exists := r.resources[formatResourceKey(target)]; exists {
+		return found
+	}
+	if found, exists := r.findEarlierResourceLocked(target); exists {
 		return found
 	}
 	return resource{role: playlist.Segment, logicalURL: target, titlePath: r.findPath(target), isUnknown: true}

@@ -66,6 +66,7 @@ func (v *Viewer) serveSteering(current *exchange) error {
 		v.rewriteReplacement(current.request.Context(), &steering.Clones[index].Replacement, current.localRoot)
 	}
 	if data, err = json.Marshal(steering); err == nil {
+		v.routes.saveRoutes()
 		// The text is not signed, so no range of it may serve as a segment.
 		current.request.Header.Del("Range")
 		current.serveContent("application/json", bytes.NewReader(data))

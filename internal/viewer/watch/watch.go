@@ -178,6 +178,7 @@ func (v *Viewer) startPeer(ctx context.Context, options Options) error {
 		return err
 	}
 	v.routes.addSignedBases(title.ListBaseURLs())
+	v.routes.loadRoutes(options.CacheDirectory, title.ID())
 	if v.Title = title; v.entryURL == nil {
 		v.entryURL = httpsource.JoinPath(v.routes.titleURL, title.Entry())
 	}
