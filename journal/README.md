@@ -342,3 +342,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K205: a restart of `watch` ended a title that is redirected or imports a variable](K205-routes-after-a-restart.md)
 - [K206: a client that had moved did not leave its next hung gateway](K206-second-hung-gateway.md)
 - [K207: `premiere` accepted a title beside a clear, unlisted video](K207-premiere-with-an-unlisted-file.md)
+- [K208: a leader that no gateway reached kept its shards](K208-leader-without-gateways.md)

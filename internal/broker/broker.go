@@ -242,7 +242,7 @@ func (b *broker) readTokenClock() time.Time {
 func (b *broker) newControlPlane(dataDirectory string, reportRouter *router.Router) (_ *adminserver.Server, err error) {
 	if b.control, err = control.NewService(control.Options{
 		Cluster: b.cluster, BrokerID: b.id, DataDirectory: dataDirectory, Logger: b.logger, Network: b.network, Clock: b.clock, Settings: b.settings,
-		Shards: b.shards, Node: b.node, Tracker: b.tracker, Router: b.router, ReportRouter: reportRouter,
+		Shards: b.shards, Node: b.node, Tracker: b.tracker, Router: b.router, ReportRouter: reportRouter, HasGateway: b.pipeline.HasGateway,
 	}); err != nil {
 		return nil, err
 	}

@@ -1,6 +1,8 @@
 package process_test
 
 import (
+	"regexp"
+	"strconv"
 	"testing"
 	"time"
 
@@ -28,4 +30,22 @@ func TestOutageOfAllGatewaysExpiresNoToken(t *testing.T) {
 	testutil.RequireNoError(t, h.WaitUntilReady(h.ctx, cluster.Gateway(1)))
 	result := h.redeemUntilFinal(h.connectDevice(payee.subject, 0), chain.buildRedeem(10, true))
 	testutil.RequireEqual(t, "code of the redemption", result.Code, protocol.CodeOK)
+}
+
+func TestBrokerThatNoGatewayReachesHandsItsShardsOver(t *testing.T) {
+	t.Parallel()
+	h := startClusterWith(t, cluster.Options{GatewayCount: 1, Partitionable: true, Configure: func(settings *config.Cluster) { settings.ShardCount = 3 }})
+	countLedShards := func() int { return testutil.Must(h.admin.GetStatus(h.ctx)).Brokers[2].LeaderCount }
+	h.waitUntil("broker 3 leads a shard", func() bool { return countLedShards() > 0 })
+	testutil.RequireNoError(t, h.Block(cluster.Gateway(1), cluster.Broker(3)))
+	h.waitUntil("the gateway has lost that shard", func() bool { return h.countServedShards() < 3 })
+	h.waitUntil("the gateway reaches every shard", func() bool { return h.countServedShards() == 3 })
+	testutil.RequireNoError(t, h.Heal(cluster.Gateway(1)))
+	h.waitUntil("broker 3 leads a shard again", func() bool { return countLedShards() > 0 })
+}
+
+// countServedShards reads the metrics of the first gateway.
+func (h *harness) countServedShards() int {
+	metrics := testutil.Must(testutil.FetchText(h.viewerTLS, "https://"+h.Config.Gateways[0].AdminAddress+"/metrics"))
+	return testutil.Must(strconv.Atoi(regexp.MustCompile(`(?m)^chunkpay_gateway_served_shards\S* (\d+)$`).FindStringSubmatch(metrics)[1]))
 }

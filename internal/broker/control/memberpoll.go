@@ -28,11 +28,14 @@ type memberState struct {
 	SupportedVersion uint16
 	// ErasureCounts is indexed by shard.
 	ErasureCounts []uint64
+	// HasGateway is the result of Options.HasGateway. Release 0.4.0 omits it.
+	HasGateway bool
 }
 
 var getMemberStateMethod = defineControlMethod("Greet", func(_ context.Context, c *Service, _ struct{}) memberState {
 	return memberState{
 		Time: c.Clock.ReadLocal(), LatestVersion: op.LatestVersion, SupportedVersion: c.GetSupportedVersion(), ErasureCounts: c.countAppliedErasures(),
+		HasGateway: c.HasGateway(time.Now()),
 	}
 })
 
@@ -91,15 +94,18 @@ func (c *Service) pollMembers(ctx context.Context) {
 	defer cancel()
 	status, start := c.Node.Status(), c.Clock.ReadLocal().Round(0)
 	var offsets []time.Duration
+	otherHasGateway := false
 	versions, minClockCount := map[uint16]uint16{c.BrokerID: op.LatestVersion}, min(2, c.Cluster.ReplicaCount)
 	for _, answer := range getMemberStateMethod.callEach(ctx, c, c.listOtherMembers(), struct{}{}) {
 		if answer.err == nil {
 			c.erasures.recordReport(answer.result.ErasureCounts)
 			offsets = append(offsets, answer.result.Time.Sub(start))
+			otherHasGateway = otherHasGateway || answer.result.HasGateway
 			versions[answer.node.ID] = answer.result.LatestVersion
 			c.recordSupportedVersion(answer.result.SupportedVersion)
 		}
 	}
+	c.otherHasGateway.Store(otherHasGateway)
 	// After an override, this broker is a shard's only voter, and no other may exist to confirm its clock.
 	memberCount := max(len(status.Members), len(c.listMembers()))
 	if !c.Clock.HasMemberMajority() && c.isOnlyVoter(&status) {

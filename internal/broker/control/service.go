@@ -8,6 +8,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -33,6 +34,8 @@ type Options struct {
 	Shards        []*shardstate.Shard
 	Node          *replica.Node
 	Tracker       *tracker.Service
+	// HasGateway reports whether a gateway can send requests to this broker.
+	HasGateway func(now time.Time) bool
 	// Router reaches the leaders of all shards, this broker included. It must carry no
 	// data of a viewer or a gateway; ReportRouter does that.
 	Router, ReportRouter *router.Router
@@ -45,8 +48,10 @@ type Service struct {
 	gateways gatewayRegistry
 	// supportsLatestVersion is set once every member is known to support op.LatestVersion.
 	supportsLatestVersion atomic.Bool
-	erasures              erasureProgress
-	clockOffset           prometheus.Gauge
+	// otherHasGateway is true if a gateway reached another broker at the last poll of the members.
+	otherHasGateway atomic.Bool
+	erasures        erasureProgress
+	clockOffset     prometheus.Gauge
 }
 
 // NewService loads the state of the control plane from options.DataDirectory.
@@ -62,7 +67,7 @@ func NewService(options Options) (*Service, error) {
 // Run performs the background work until ctx ends.
 func (c *Service) Run(ctx context.Context) {
 	var goroutines sync.WaitGroup
-	for _, run := range []func(context.Context){c.gateways.run, c.followMembers, c.followErasures, c.publishFrozenAccounts, c.flushSpools, c.maintainHistory, c.maintainIndex} {
+	for _, run := range []func(context.Context){c.gateways.run, c.followMembers, c.followGateways, c.followErasures, c.publishFrozenAccounts, c.flushSpools, c.maintainHistory, c.maintainIndex} {
 		goroutines.Go(func() { run(ctx) })
 	}
 	goroutines.Wait()

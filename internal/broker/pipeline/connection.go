@@ -95,6 +95,11 @@ var processStart = time.Now()
 // isReachableByViewers reports whether a connection could carry a redemption. A gateway that uses
 // the tracker sends a packet several times a second, so a silent one has hung or is cut off.
 func (p *Pipeline) isReachableByViewers(now time.Time) bool {
+	return p.HasGateway(now)
+}
+
+// HasGateway reports whether a gateway is connected, accepted and not silent.
+func (p *Pipeline) HasGateway(now time.Time) bool {
 	p.connectionMutex.Lock()
 	defer p.connectionMutex.Unlock()
 	for c := range p.connections {
