@@ -322,6 +322,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K172: a client whose SYNs are dropped retries less often than the network allows](K172-dropped-syns.md)
 - [K174: some overload scenarios miss their speed goals](K174-overload-latency-goals.md)
 - [K175: Caddy's check passed on a gateway that is not ready](K175-caddy-checks-with-get.md)
+- [K176: a stitcher composes its own video with a false AES key and IV](K176-false-key.md)
 - [K177: Shaka played a stitcher's video through MPD chaining](K177-mpd-chaining.md)
 - [K178: a stitched advert broke a page's premium limit in DASH](K178-stitched-advert-breaks-premium-limit.md)
 - [K179: a title that a Seeder served hid a pending spend](K179-served-title-hides-pending-spend.md)

@@ -7,6 +7,7 @@ import type { Bytes } from "./crypto.js";
 import { EntitlementHolder, EXPIRY_MARGIN_MS } from "./entitlement.js";
 import { convertError, describeUri, ManifestUnavailableError, OriginError } from "./errors.js";
 import { filterResponse } from "./interstitials.js";
+import { hasSegmentKey, mayHaveSegmentKey } from "./keys.js";
 import { listSuffixes, TitleLocations } from "./locations.js";
 import { decodeText, getDirectory, Manifest, ROOT_PATH, verifyFile } from "./manifest.js";
 import { OriginMeter } from "./meter.js";
@@ -76,6 +77,7 @@ export class TitleLoader {
   #hasSegment = false;
   /** The text of the player's current top playlist, if that is the title's and has content steering. */
   #steeredPlaylist: string | undefined;
+  #mayHaveSegmentKey = false;
 
   constructor(host: LoaderHost, options: Options, publisherKeys: Bytes[]) {
     this.#host = host;
@@ -223,7 +225,15 @@ export class TitleLoader {
       this.#hasPlaylist = true;
     }
     const advertHosts = this.#options.rewrittenPlaylists?.advertHosts;
-    return advertHosts ? filterResponse(response, advertHosts, (error) => this.#host.reportError(error)) : response;
+    if (!advertHosts) return response;
+    const filtered = filterResponse(response, advertHosts, (error) => this.#host.reportError(error));
+    // An advert's own playlist may have any key.
+    if (!this.#mayHaveSegmentKey && !advertHosts.includes(url.host) && hasSegmentKey(decodeText(filtered.data))) {
+      this.#mayHaveSegmentKey = await this.#retryDuringOutage(request, () => mayHaveSegmentKey(manifest, this.cdn));
+      const message = `${describeUri(url.href)} has a key for whole segments, but no signed playlist has one`;
+      if (!this.#mayHaveSegmentKey) throw new ChunkpayError("not_listed", message);
+    }
+    return filtered;
   }
 
   async #verifyPlaylist(request: PlayerRequest, response: HttpResponse): Promise<void> {

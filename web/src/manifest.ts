@@ -134,6 +134,15 @@ export class Manifest {
     return false;
   }
 
+  /** Returns the paths of the playlists and MPDs, with those of the renditions first. */
+  async listPlaylistPaths(): Promise<Set<string>> {
+    const renditions = this.tracks.filter(({ kind, name }) => kind !== "auxiliary" && !name.includes("#"));
+    const paths = new Set(renditions.map(({ name }) => name));
+    for (const page of this.#pages.filter(({ track }) => track.kind === "auxiliary"))
+      for (const { path } of (await this.#loadPage(page)).chunks) if (/\.(m3u8|mpd)$/i.test(path)) paths.add(path);
+    return paths;
+  }
+
   /** Starts to load the first page of the track `name`, if there is one. */
   prefetchTrack(name: string): void {
     const page = this.tracks.find((track) => track.name === name)?.pages[0];

@@ -149,6 +149,19 @@ describe(
     addTests("URIs with a doubled slash", ALL_PLAYERS, { title: "slashes" }, playAndExpectRefusal);
     addTests("a low-latency MPD", DASH_PLAYERS, { title: "low-latency" }, playAndExpectRefusal);
 
+    for (const [name, title, isGenuine] of [
+      ["every response", "short", (path) => path.includes("/chunkpay.")],
+      ["every range of a single file", "single-file", (path) => /\/chunkpay\.|\.(m3u8|mpd)$/.test(path)],
+    ]) {
+      addTests(name, ALL_PLAYERS, { title }, async (viewer) => {
+        // A forged playlist is valid, and names the forged segments.
+        const forgeFile = (data) => (/^[#<]/.test(`${data}`) ? `${data}\n` : Buffer.alloc(data.length, MARKER));
+        viewer.cdn.intercept = ({ path }) => !isGenuine(path) && { alter: forgeFile };
+        await expectRefusal(await viewer.open(browser));
+        assert.equal(viewer.state.bufferedEnd, 0);
+      });
+    }
+
     addTests("a single file", ALL_PLAYERS, { title: "single-file" }, (viewer) => {
       viewer.cdn.intercept = ({ path, headers }) => {
         const [, start, last] = /(\d+)-(\d+)/.exec(headers.range)?.map(Number) ?? [];

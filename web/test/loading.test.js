@@ -37,6 +37,12 @@ describe("a page's loading", { skip: findSkipReason("chrome"), concurrency: 4 },
     const titles = {
       short: {},
       cloned: { edits: ADD_CLONE },
+      keyed: {
+        edits: {
+          "media_0.m3u8": (text) =>
+            text.replace("#EXTINF", '#EXT-X-KEY:METHOD=AES-128,URI="https://keys.invalid/k"\n$&'),
+        },
+      },
       signed: { edits: { "master.m3u8": signUris, "media_0.m3u8": signUris, "media_1.m3u8": signUris } },
     };
     await Promise.all(
@@ -282,6 +288,24 @@ describe("a page's loading", { skip: findSkipReason("chrome"), concurrency: 4 },
         `<MPD>${expected}</MPD>`,
       );
   });
+
+  for (const [name, title, expectedCodes] of [
+    ["a stitched playlist cannot add a key to a clear title", "short", ["not_listed"]],
+    ["expected failure, K176: a stitched playlist can replace the key of an encrypted title", "keyed", []],
+  ]) {
+    test(name, async (t) => {
+      const viewer = await createViewer(t, { title, options: { rewrittenPlaylists: { advertHosts: [] } } });
+      const { cdn, config } = viewer;
+      [config.options.titleUrl, config.url] = [config.url, `${cdn.url}/stitched.m3u8`];
+      const body = `#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-KEY:METHOD=AES-128,URI="false.key",IV=0x${"01".repeat(16)}
+#EXTINF:2,\n${title}/chunk-stream0-00001.m4s\n#EXT-X-ENDLIST\n`;
+      cdn.intercept = ({ path }) => ({ "/stitched.m3u8": { body }, "/false.key": { body: "0".repeat(16) } })[path];
+      await viewer.open(browser);
+      const isKeyRequested = () => cdn.requests.some(({ path }) => path === "/false.key");
+      await viewer.waitUntil("it requests the key or fails", ({ errors }) => isKeyRequested() || errors.length > 0);
+      assert.deepEqual([viewer.errorCodes, isKeyRequested()], [expectedCodes, expectedCodes.length === 0]);
+    });
+  }
 
   test("expected failure, K19: a page does not leave a hung address of its only gateway name", async (t) => {
     // Chromium resolves localhost to ::1 and 127.0.0.1, in this order.

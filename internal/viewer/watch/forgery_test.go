@@ -93,7 +93,7 @@ func TestNoFormOfTitlePlaysForgedBytes(t *testing.T) {
 
 func TestStitchedDocumentCannotNameUnverifiedMedia(t *testing.T) {
 	content, stitcher := startCDN(t), startCDN(t)
-	content.addFiles("/t/", signFiles(t, simpleTitle))
+	content.addFiles("/t/", signFiles(t, encryptedTitle))
 	content.forgeResponses()
 	formatMPD := func(representation string) string {
 		return `<MPD><Period duration="PT1S"><AdaptationSet>` + representation + `</AdaptationSet></Period></MPD>`
@@ -231,7 +231,7 @@ func TestPlaylistSurvivesAFailureBesideACDNOfSegments(t *testing.T) {
 
 func TestStitchedKeyLoadsAfterARestart(t *testing.T) {
 	content := startCDN(t)
-	content.addFiles("/t/", signFiles(t, simpleTitle))
+	content.addFiles("/t/", signFiles(t, encryptedTitle))
 	content.addFiles("/t/", map[string]string{"key": titleFiles["key"]})
 	content.addFiles("/", map[string]string{"stitched": formatMedia(`#EXT-X-KEY:METHOD=AES-128,URI="t/key"`, "t/0.ts")})
 	fixture := newFixture(t, content.URL+"/t/")
@@ -317,7 +317,7 @@ func TestSteeringServerCannotNameAHostInAnotherType(t *testing.T) {
 
 func TestStitchedFilesUnderABaseURLLoadAfterARestart(t *testing.T) {
 	content, sessions := startCDN(t), startCDN(t)
-	content.addFiles("/t/", signFiles(t, simpleTitle))
+	content.addFiles("/t/", signFiles(t, encryptedTitle))
 	sessions.addFiles("/42/t/", map[string]string{"key": titleFiles["key"], "0.ts": "0"})
 	content.addFiles("/", map[string]string{"stitched": formatMedia(`#EXT-X-KEY:METHOD=AES-128,URI="`+sessions.URL+`/42/t/key"`, sessions.URL+"/42/t/0.ts")})
 	fixture := newFixture(t, content.URL+"/t/")

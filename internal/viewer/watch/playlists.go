@@ -175,10 +175,14 @@ func (v *Viewer) restrictPlaylist(served *servedPlaylist, data []byte) ([]byte, 
 	}
 	// A byte range could cut the stitcher's own media out of the text.
 	served.request.Header.Del("Range")
-	return playlist.Restriction{
+	data, err := playlist.Restriction{
 		Name:          httpsource.DescribeURL(served.finalURL),
 		IsAllowedHost: func(target *url.URL) bool { return target.Host == served.request.Host || v.stitching.isAdvert(target) },
 	}.Apply(data)
+	if err != nil {
+		return nil, err
+	}
+	return data, v.checkStitchedKeys(served, data)
 }
 
 // isPlainSegment reports whether the route table needs no entry for a reference of a

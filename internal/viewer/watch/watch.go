@@ -84,6 +84,8 @@ type Viewer struct {
 	entitlements *entitlementHolder
 	logger       *slog.Logger
 	hasServedMPD atomic.Bool
+	// mayHaveSegmentKey is set once a signed playlist has such a key, or is not served.
+	mayHaveSegmentKey atomic.Bool
 	// lifetime ends with stop.
 	lifetime context.Context
 	stop     func()

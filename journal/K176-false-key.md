@@ -1,0 +1,23 @@
+# K176: a stitcher composes its own video with a false AES key and IV
+
+A review by a model suggested it during K163, and it was then reproduced with ffmpeg against the unchanged programs.
+
+**How it showed.** A stitched playlist named the first 192 bytes of a clear segment many times, under a key of its own and with another IV each time. Each decrypted to 10 chosen bytes of video, a TS header, and noise
+that the header declared as stuffing. ffmpeg decoded 5 foreign frames through `watch`.
+
+**Cause.** In CBC, the IV sets the first 16 bytes of the plaintext. The segments were verified, but not what the player did with them.
+
+**Fix.** `watch` and the page refuse a stitched playlist with a key for whole segments unless a signed playlist has one too. They read the signed playlists from the title's directory, and only when they meet such a key.
+The rule ignores which segments the key precedes, because players disagree on where a line's URI or tag ends. A `SAMPLE-AES` key without a DRM format counts too, since video.js applies it to whole segments.
+
+**What remains.** The manifest records nothing about keys, and a public one must not reveal them.
+
+- For a title that uses AES-128, the stitcher is still trusted with keys. Allowing only the signed IVs was considered, and is not enough: the stitcher can search for a key that yields a TS header, about 2^40 trials
+  once, and then for one key for each byte of its video. Allowing only the signed key URI would refuse the stitchers that give each viewer their own. A full fix needs a signed commitment to each key, which published titles lack,
+  and a hook for the keys that players load by themselves.
+- If the title's directory does not serve the signed playlists, as on a CDN that rewrites them in place, nothing signed says whether the title is encrypted. A refusal would stop the encrypted titles that play there today.
+
+**Cost.** Adverts that are stitched into the playlists of a clear title cannot use AES-128. An encrypted title loads one signed playlist before its first stitched media playlist plays.
+
+**Tests.** `TestStitcherCannotAddAKeyToAClearTitle`, and "a stitched playlist cannot add a key ..." in `web/test/loading.test.js`. The reproduction now decodes no foreign frame. No web player was tried with it.
+`TestStitcherCannotReplaceTheKeyOfAnEncryptedTitle` and "expected failure, K176" show what remains. Three tests of stitched keys in `forgery_test.go` now sign a title that has a key, with the same assertions.
