@@ -176,8 +176,9 @@ func (s *Server) serve(ctx context.Context) error {
 	followers.Wait()
 	_ = s.socketSwitch.Close() // No data can be lost.
 
-	s.draining.Store(true)
 	drainDeadline := time.Now().Add(hub.MaxDrainTime)
+	s.connections.DrainAcceptQueue()
+	s.draining.Store(true)
 	drainer.Drain(s.connections.GetListener(), shutdownTimeout)
 	s.hub.DrainViewers(drainDeadline)
 	admin.Close()

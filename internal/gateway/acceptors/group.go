@@ -4,6 +4,8 @@ import (
 	"errors"
 	"net"
 	"os"
+
+	"github.com/novellastream/chunkpay/internal/gateway/admission"
 )
 
 // Group is the supervisor's part: it owns the socket and the shared memory.
@@ -36,8 +38,12 @@ func (g *Group) IsLive(index int) bool { return g.election.processes[index].isLi
 // RecordExit spares the others the timeout of the process at index, which has ended.
 func (g *Group) RecordExit(index int) { g.election.processes[index].expiresAt.Store(0) }
 
-// StopListening refuses new connections, even while a hung process holds the socket.
-func (g *Group) StopListening() error { return stopListening(g.socket) }
+// StopListening refuses new connections, even while a hung process holds the socket. The
+// processes first get a moment to accept those that are established.
+func (g *Group) StopListening() error {
+	admission.DrainAcceptQueue(g.socket)
+	return stopListening(g.socket)
+}
 
 // Close releases the files of g.
 func (g *Group) Close() {

@@ -48,6 +48,9 @@ func FilterSYNs(listener syscall.Conn, share float64, exempt []netip.Prefix) err
 			err = nil
 		}
 	})
+	if errors.Is(err, unix.EPERM) && isFilterLocked(raw) {
+		return nil
+	}
 	return errors.Join(err, controlErr)
 }
 

@@ -9,3 +9,6 @@ import (
 
 // FilterSYNs has no effect, since only Linux filters the packets of a TCP socket.
 func FilterSYNs(syscall.Conn, float64, []netip.Prefix) error { return nil }
+
+// DrainAcceptQueue has no effect, since it needs FilterSYNs.
+func DrainAcceptQueue(syscall.Conn) {}

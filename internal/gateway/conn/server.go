@@ -75,6 +75,8 @@ type Server struct {
 	legacyDriver *goroutineDriver
 	credentials  *credentials
 	listener     *limitListener
+	// ownSocket is the source of listener if this process is the only one of its host, and otherwise nil.
+	ownSocket *net.TCPListener
 	// httpListener carries the connections of listener that are not WebSockets.
 	httpListener *handoffListener
 }
@@ -100,9 +102,10 @@ func NewServer(options Options) (*Server, error) {
 	} else if s.listener.Listener, err = s.driver.wrapListener(listener.(*net.TCPListener)); err != nil {
 		return nil, err
 	}
+	s.ownSocket, _ = listener.(*net.TCPListener)
 	s.listener.trustedProxies = cluster.Gateway.TrustedProxies
 	s.listener.admission.applyShare = func(share float64) error {
-		return admission.FilterSYNs(listener.(*net.TCPListener), share, cluster.Gateway.TrustedProxies)
+		return admission.FilterSYNs(s.ownSocket, share, cluster.Gateway.TrustedProxies)
 	}
 	s.hub.ReadOccupancy = s.readOccupancy
 	s.hub.ScheduleFlush = s.driver.scheduleFlush
@@ -159,6 +162,13 @@ func (s *Server) WrapBrokerSocket(socket net.Conn) net.Conn {
 
 // RefreshCredentials rotates the keys of session tickets, and reads the certificate again.
 func (s *Server) RefreshCredentials() error { return s.credentials.refresh() }
+
+// DrainAcceptQueue precedes the closing of the listener. With several processes, their supervisor does this.
+func (s *Server) DrainAcceptQueue() {
+	if s.ownSocket != nil {
+		admission.DrainAcceptQueue(s.ownSocket)
+	}
+}
 
 // GetListener returns the public listener. Closing it stops the accepting.
 func (s *Server) GetListener() net.Listener { return s.listener }

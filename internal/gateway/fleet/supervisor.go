@@ -46,14 +46,17 @@ func superviseWorkers(ctx context.Context, options Options, state *hoststate.Sto
 	defer acceptorGroup.Close()
 	s := &supervisor{registry: prometheus.NewRegistry()}
 	group, ctx := errgroup.WithContext(ctx)
+	// The workers outlive ctx until they have accepted every established connection.
+	working, stopWorkers := context.WithCancel(context.WithoutCancel(ctx))
 	group.Go(func() error {
+		defer stopWorkers()
 		<-ctx.Done()
 		return acceptorGroup.StopListening()
 	})
 	for index := range options.ProcessCount {
 		w := &worker{command: options.WorkerCommand, acceptors: acceptorGroup, index: index, logger: logger}
 		s.workers = append(s.workers, w)
-		group.Go(func() error { return w.supervise(ctx) })
+		group.Go(func() error { return w.supervise(working) })
 	}
 	s.registerMetrics()
 	mux := http.NewServeMux()
