@@ -24,13 +24,17 @@ const (
 	// time. The queue must drain, and the viewers that have waited must log in, before all pair again.
 	queuedPairingPauseFactor = 32
 	maxQueuedPairingPause    = 4 * time.Minute
+	// Dials that have timed out for minAdmissionWait indicate that many viewers wait for admission.
+	// The first pairs cost more packets than the login, so they pause for up to admissionPauseFactor times that wait.
+	minAdmissionWait     = 30 * time.Second
+	admissionPauseFactor = 2
 )
 
 // pairingGate pauses new pairs while the service is overloaded.
 type pairingGate struct {
 	// notBefore delays FindPeers and standby chains, and refuses offers.
 	notBefore time.Time
-	// hasCommitment is set by the first commitment. Until then nothing is paused.
+	// hasCommitment is set by the first commitment. Until then only pauseAfterAdmission has an effect.
 	hasCommitment bool
 }
 
@@ -42,6 +46,13 @@ func (g *pairingGate) pause(delay time.Duration, now time.Time) {
 func (g *pairingGate) extendPause(duration time.Duration, now time.Time) {
 	if until := now.Add(duration); g.hasCommitment && until.After(g.notBefore) {
 		g.notBefore = until
+	}
+}
+
+// pauseAfterAdmission leaves the network to the logins of the viewers that still wait.
+func (g *pairingGate) pauseAfterAdmission(pacer *dialPacer, now time.Time) {
+	if wait := now.Sub(pacer.failingSince); pacer.hasSlowFailure() && wait >= minAdmissionWait {
+		g.notBefore = g.postpone(now.Add(drawJitteredDelay(min(wait*admissionPauseFactor, maxQueuedPairingPause), 0)))
 	}
 }
 

@@ -202,3 +202,28 @@ func TestLongQueuePausesPairingForLonger(t *testing.T) {
 		})
 	}
 }
+
+func TestLongWaitForAdmissionPausesTheFirstPairs(t *testing.T) {
+	for _, testCase := range []struct {
+		name               string
+		isSilent, isPaused bool
+		duration           time.Duration
+	}{{"timeouts", true, true, 5 * time.Minute}, {"one slow dial", true, false, 10 * time.Second}, {"refusals", false, false, 5 * time.Minute}} {
+		runSimulated(t, func(t *testing.T, f *fixture) {
+			endTime := time.Now().Add(testCase.duration)
+			f.RefuseDial = func(string) bool { return time.Now().Before(endTime) }
+			if testCase.isSilent {
+				f.setDialDelay(2 * slowFailureTime)
+			}
+			var searchCount atomic.Int32
+			client := f.startClient("alice", func(config *Config) { config.Handlers.Peers = func([]Candidate) { searchCount.Add(1) } })
+			testutil.RequireNoError(t, client.Announce(Announce{Title: "title"}))
+			client.FindAndFundPeers(12, 3)
+			requireBalanceRead(t, client)
+			advanceTime(maxQueuedPairingPause/4 - 2*time.Second)
+			testutil.RequireEqual(t, testCase.name+": the search is paused", searchCount.Load() == 0, testCase.isPaused)
+			advanceTime(maxQueuedPairingPause)
+			testutil.RequireEqual(t, testCase.name+": searches in the end", searchCount.Load(), 1)
+		})
+	}
+}

@@ -223,6 +223,7 @@ func (n *connection) startLink(link *link) error {
 		return nil
 	}
 	n.env.backlogNotBefore = time.Time{}
+	n.env.pairing.pauseAfterAdmission(&n.dialPacer, now)
 	n.host.handleNewLink(now)
 	if n.sendDueFrame(now); n.link != link && !n.env.isStopped() && !errors.Is(n.lastErr, errDisconnectCalled) {
 		return n.lastErr

@@ -45,6 +45,14 @@ func (c *Client) IsFunded(candidate Candidate) bool {
 	return c.opener.join.findUnadopted(candidate) >= 0
 }
 
+// findJoinDeadline returns when a Join that has not been queued may leave, or zero.
+func (o *opener) findJoinDeadline() time.Time {
+	if o.join.dueAt.IsZero() || o.env.closing {
+		return o.join.dueAt
+	}
+	return o.env.pairing.postpone(o.join.dueAt)
+}
+
 // startJoin queues the Join that is due. The session must have no request in flight.
 func (o *opener) startJoin(now time.Time) {
 	orders := make([]chainOrder, o.join.chainCount)

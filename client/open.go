@@ -70,7 +70,7 @@ func (o *opener) findDeadline() (deadline time.Time) {
 	if o.openInFlight || o.startingSession {
 		return deadline
 	}
-	deadline = o.join.dueAt
+	deadline = o.findJoinDeadline()
 	for _, payer := range o.payers {
 		deadline = findEarliest(deadline, payer.openDueAt)
 	}
@@ -95,7 +95,7 @@ func (o *opener) startOpen(now time.Time) bool {
 	if !isDue(o.findDeadline(), now) && !o.hasDeferredChain() {
 		return false
 	}
-	if isDue(o.join.dueAt, now) {
+	if isDue(o.findJoinDeadline(), now) {
 		o.startJoin(now)
 		return true
 	}

@@ -3,11 +3,9 @@
 package overload
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/load/workload"
 )
 
@@ -23,9 +21,5 @@ func TestJoinWaveRecoversFromAFullQueue(t *testing.T) {
 	f.setPacketBudget(budget/2, queueTime)
 	f.waitForSecond(cutEnd)
 	f.setPacketBudget(budget, queueTime)
-	var violation error
-	if seconds := f.finishBench().findRecoveryTime(waveEnd, 0.95); seconds > maxSeconds {
-		violation = fmt.Errorf("the recovery time is at least %d s, expected at most %d s", seconds, maxSeconds)
-	}
-	testutil.ExpectBug(t, "K17", violation)
+	f.finishBench().checkRecovery(waveEnd, 0.95, maxSeconds)
 }

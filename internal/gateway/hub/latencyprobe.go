@@ -44,6 +44,9 @@ const (
 	normalSampleSize, congestedWeight = 500, 0.02
 	// congestionMemory is the longest delay between two retransmissions of a viewer's TCP.
 	congestionMemory = 2 * time.Minute
+	// For queueToleranceTime after saturation, most connections have measured long round trips, and so repeat
+	// no segment behind a short queue. Those that are admitted meanwhile have not.
+	queueToleranceTime = 30 * time.Second
 )
 
 // delayCounter compares the probes that exceed a delay with their normal share.
@@ -111,7 +114,7 @@ func (p *latencyProber) probeLatency(isThrottling bool) (state admission.PathSta
 		} else if p.isAlert || isThrottling {
 			probeCount = min(max(viewerCount/viewersPerProbe, minProbeCount), maxProbeCount)
 		}
-		for _, v := range p.queue.startRound(isThrottling && p.hub.now >= p.recoveringUntil) {
+		for _, v := range p.queue.startRound(isThrottling && !p.isQueueTolerated()) {
 			p.sendProbe(v)
 		}
 		p.sendProbes(probeCount)
@@ -166,6 +169,11 @@ func (p *latencyProber) combineSamples(state admission.PathState) admission.Path
 		return state
 	}
 	return min(state, otherState)
+}
+
+// isQueueTolerated reports whether slowProbeDelay replaces the estimate of the queue.
+func (p *latencyProber) isQueueTolerated() bool {
+	return p.hub.now < p.recoveringUntil-congestionMemory+queueToleranceTime
 }
 
 func (p *latencyProber) isLive(v *viewer) bool {
@@ -259,8 +267,7 @@ func (h *Hub) ProbeLatency(isThrottling bool) (state admission.PathState, viewer
 func (h *Hub) GetQueueDelay() time.Duration {
 	h.Lock()
 	defer h.Unlock()
-	if h.now < h.prober.recoveringUntil {
-		// TCP has just measured long round trips and tolerates a queue, so slowProbeDelay applies.
+	if h.prober.isQueueTolerated() {
 		return 0
 	}
 	return h.prober.queue.delay

@@ -65,3 +65,25 @@ func TestDistantJoinersAreNoQueue(t *testing.T) {
 		}
 	})
 }
+
+func TestQueueIsMeasuredAgainSoonAfterSaturation(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		const queueDelay = 80 * time.Millisecond
+		viewers := f.connectAudience("viewer", 200, 1)
+		runRounds := func(roundCount int, delay time.Duration) time.Duration {
+			for range roundCount {
+				for _, v := range viewers {
+					v.viewer.heardAt = f.now // A silent audience is not probed.
+				}
+				f.runRound(true, viewers, getRoundTrip(viewers, delay))
+			}
+			return f.GetQueueDelay()
+		}
+		runRounds(60, 0)
+		runRounds(12, 2*lateProbeDelay)
+		runRounds(10, 0)
+		testutil.RequireEqual(t, "delay just after saturation", runRounds(2, queueDelay), 0)
+		runRounds(30, 0)
+		testutil.RequireEqual(t, "a queue is seen 30 s later", runRounds(2, queueDelay) > queueDelay/2, true)
+	})
+}
