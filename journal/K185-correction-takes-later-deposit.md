@@ -14,4 +14,7 @@ If a second correction has to wait for a later chain, all open chains count as e
 
 **Failed attempt.** Limiting the lot to the refund alone lost a correction whose deposits had been refunded by one chain while earnings paid for a spend. Tokens that are charged to other credit count as refunded.
 
+The first version of the fix also overcharged in 9 of 1,500 seeds of the model. With two waiting corrections, the first one's shortfall was entered in the billing history while the second still seemed to await its
+amount, so that amount counted as used twice. Shortfalls are now entered after all lots are final. `TestChargebacksOfAllDepositsLeaveEarningsLessUse` found 13 such accounts in 100,000.
+
 **Tests.** `TestWaitingCorrectionTakesNoLaterDeposit`, for each class and with a later chain, and `TestSecondCorrectionAwaitsTheChainOfALaterDeposit`.

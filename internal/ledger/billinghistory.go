@@ -50,6 +50,8 @@ const (
 	// billingTopUp raises the deposits to a level, and billingLowering lowers them to it.
 	billingTopUp
 	billingLowering
+	// billingOwedEscrow precedes a debtor's top-up, which does not count the deposits up to its amount, because their refund repays debt.
+	billingOwedEscrow
 )
 
 // billingRecord is one operation of a billingHistory.
@@ -75,7 +77,11 @@ func buildHistoryKey(row *accountRow, class payword.Class) *[16]byte {
 }
 
 // replayState is what remains of the deposits, and the use that they did not cover.
-type replayState struct{ deposits, owed int64 }
+type replayState struct {
+	deposits, owed int64
+	// owedEscrow is set by a billingOwedEscrow, for the next record.
+	owedEscrow int64
+}
 
 func (r *replayState) applyUse(amount int64) {
 	covered := min(amount, r.deposits)
@@ -87,7 +93,9 @@ func (r *replayState) applyOperation(record *billingRecord) {
 	case billingAddition:
 		r.deposits = max(0, r.deposits+record.amount)
 	case billingTopUp:
-		r.deposits = max(r.deposits, record.amount)
+		r.deposits, r.owedEscrow = max(r.deposits, record.amount+r.owedEscrow), 0
+	case billingOwedEscrow:
+		r.owedEscrow = min(r.deposits, record.amount)
 	case billingLowering:
 		r.deposits = min(r.deposits, record.amount)
 	}
@@ -108,6 +116,8 @@ func (h *billingHistory) replayUpToChargeback(records []*billingRecord, lastLotN
 	for _, record := range records {
 		if replayed.applyUse(record.use); record.isChargedBack == 0 || record.fingerprint > lastLotNumber {
 			replayed.applyOperation(record)
+		} else {
+			replayed.owedEscrow = 0
 		}
 	}
 	replayed.applyUse(h.use)
@@ -205,14 +215,16 @@ func (s *Shard) recordBillingOperation(accountIndex uint32, class payword.Class,
 	if history == nil {
 		return
 	}
-	// A top-up counts the allowance in escrow as used, as far as its refund will repay debt. It is still there, though.
 	var owedEscrow int64
 	if kind == billingTopUp {
 		owedEscrow = min(history.deposits, s.readDebt(&s.accounts.readRow(accountIndex).value))
-		history.use, history.deposits = history.use+owedEscrow, history.deposits-owedEscrow
+	}
+	deposits := history.deposits
+	if owedEscrow > 0 {
+		s.appendBillingRecord(history, billingOwedEscrow, owedEscrow, Reference{})
 	}
 	if s.appendBillingRecord(history, kind, amount, reference); owedEscrow > 0 {
-		s.appendBillingRecord(history, billingAddition, owedEscrow, Reference{})
+		history.deposits = max(deposits, amount+owedEscrow)
 	}
 }
 
@@ -259,6 +271,9 @@ func (s *Shard) dropFirstBillingRecord(history *billingHistory) {
 	}
 	history.baseDeposits, history.droppedOverlap = replayed.deposits, min(history.droppedOverlap+overlap, MaxAmount)
 	history.firstNumber, history.recordCount = record.nextNumber, history.recordCount-1
+	if replayed.owedEscrow > 0 {
+		s.billingRecords.editRow(&s.versions, record.nextNumber-1).amount += replayed.owedEscrow
+	}
 	*record, s.freeBillingRecordNumber = billingRecord{nextNumber: s.freeBillingRecordNumber}, number
 }
 

@@ -250,3 +250,17 @@ func TestWaitingCorrectionTakesNoEarningsThatAChargebackNeeds(t *testing.T) {
 	a.redeemChain(used, 1, true)
 	expectEqual(t, "balance", a.getBalance(a.account), protocol.Balance{Earned: 100})
 }
+
+func TestCorrectionAfterADebtorsTopUpIsNotChargedBackAgain(t *testing.T) {
+	a := newOracleAccount(newOracleFixture(t), 0)
+	cash := a.depositDisputable(payword.Cash, 100)
+	a.sendStep(billingStep{"use", payword.Cash, 100})
+	first, terms := a.depositDisputable(payword.Allowance, 50), a.escrowAmount(50, 1)
+	a.applyOperation(cash)
+	second := a.depositDisputable(payword.Allowance, 30)
+	a.adjustDeposits(payword.Allowance, -10)
+	a.redeemChain(terms, 0, true)
+	a.applyOperation(first)
+	a.applyOperation(second)
+	expectEqual(t, "balance", a.getBalance(a.account), protocol.Balance{Debt: 100})
+}

@@ -129,6 +129,12 @@ func (s *Shard) computeUnusedMargin(row *accountRow, record *depositRecord) (mar
 	return margin
 }
 
+// lateUse has the arguments of recordLateUse.
+type lateUse struct {
+	lotRow *keyedRow[lot]
+	amount int64
+}
+
 // recordLateUse records that the chains which the correction of lotRow awaited have paid out amount
 // of it. If a chargeback has since removed the deposit that paid, that chargeback takes the amount.
 func (s *Shard) recordLateUse(row *accountRow, lotRow *keyedRow[lot], amount int64) {

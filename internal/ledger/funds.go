@@ -265,6 +265,7 @@ func (s *Shard) collectLotsWithRefund(row *accountRow, class payword.Class, newN
 	funds.addDeposits(class, min(0, funds.getHoldings(account, class)-funds.getDeposits(account, class)))
 	// expiringSum and dueSum are the remainders of the preceding expiring lots and corrections.
 	var expiringSum, dueSum int64
+	var lateUses []lateUse
 	// unawaitedEscrow is the earlier escrow that no preceding correction awaits.
 	unawaitedEscrow := s.readEarlierEscrow(row, funds, class)
 	for number, lotRow := range s.listLots(funds, class) {
@@ -290,7 +291,13 @@ func (s *Shard) collectLotsWithRefund(row *accountRow, class payword.Class, newN
 		}
 		*account.available.Of(class) -= amount
 		funds.addDeposits(class, -amount)
-		s.recordLotDebit(row, lotRow, amount, shortfall, number == newNumber)
+		if s.recordLotDebit(row, lotRow, amount, shortfall, number == newNumber); shortfall > 0 && lot.cause != causeChargeback && number != newNumber {
+			lateUses = append(lateUses, lateUse{lotRow, shortfall})
+		}
+	}
+	// The billing history measures the deposits less all lots, so those must be final.
+	for _, use := range lateUses {
+		s.recordLateUse(row, use.lotRow, use.amount)
 	}
 	s.unlinkEmptyLots(account, funds)
 	return refund
@@ -331,9 +338,7 @@ func (s *Shard) recordLotDebit(account *accountRow, row *keyedRow[lot], amount, 
 		lot.shortfall += shortfall
 		s.totals.Shortfall += shortfall
 		event.Kind, event.Amount = EventShortfall, shortfall
-		if s.emitAccountEvent(event); !isNew {
-			s.recordLateUse(account, row, shortfall)
-		}
+		s.emitAccountEvent(event)
 	}
 }
 

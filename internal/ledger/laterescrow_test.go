@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/ledger/op"
@@ -58,4 +60,48 @@ func TestSecondCorrectionAwaitsTheChainOfALaterDeposit(t *testing.T) {
 		a.redeemChain(chains[0], 0, true)
 		expectEqual(t, fmt.Sprint("balance of ", class), a.getBalance(a.account), protocol.Balance{})
 	}
+}
+
+// Once every deposit is charged back, an account has its earnings less its use, however its chains overlapped the billing operations.
+func TestChargebacksOfAllDepositsLeaveEarningsLessUse(t *testing.T) {
+	runOracleSeeds(t, func(random *rand.Rand, account *oracleAccount) {
+		var chains []payword.Terms
+		var trace []string
+		expected, classes := account.initialEarnings, disputableClasses[random.IntN(2):]
+		classes = classes[:1+random.IntN(len(classes))]
+		settleChain := func() {
+			index, tokenCount := random.IntN(len(chains)), random.IntN(3)
+			account.redeemChain(chains[index], uint16(tokenCount), true)
+			expected -= int64(tokenCount) * int64(chains[index].Price)
+			trace = append(trace, fmt.Sprintf("settle %d*%d", tokenCount, chains[index].Price))
+			chains = slices.Delete(chains, index, index+1)
+		}
+		sendStep := func(step billingStep) {
+			account.sendStep(step)
+			trace = append(trace, fmt.Sprint(step, account.getBalance(account.account)))
+		}
+		for range 3 + random.IntN(20) {
+			class := classes[random.IntN(len(classes))]
+			if usable := account.computeUsable(class); usable > 1 && random.IntN(2) == 0 {
+				price := usable / 2
+				chains = append(chains, account.escrowAmount(price-random.Int64N(2)*random.Int64N(price), 2))
+				trace = append(trace, fmt.Sprint("open 2*", chains[len(chains)-1].Price))
+			} else if len(chains) > 0 && random.IntN(4) == 0 {
+				settleChain()
+			} else if step := account.drawStep(random, class); step.name != "use" && (step.name != "adjust" || step.amount < 0) {
+				sendStep(step)
+			}
+		}
+		for _, chargeback := range listChargebacks(account.steps) {
+			if sendStep(chargeback); len(chains) > 0 && random.IntN(2) == 0 {
+				settleChain()
+			}
+		}
+		for len(chains) > 0 {
+			settleChain()
+		}
+		if total := computeTotal(account.getBalance(account.account)); total != expected {
+			t.Errorf("%q with earnings of %d left %d, expected %d", trace, account.initialEarnings, total, expected)
+		}
+	})
 }

@@ -278,7 +278,10 @@ func TestRefundedChainsChangeNoOutcomeOfTheOracle(t *testing.T) {
 			}
 			step := account.drawStep(random, class)
 			followsWaitingCorrection := step.name == "chargeback" && class == payword.Cash && account.initialEarnings > 0 && account.hasPendingAdjustment()
-			account.sendStep(step)
+			debt := account.debt
+			if account.sendStep(step); mayExceed && step.name == "use" && account.debt > debt {
+				return // The account has used that excess, which the oracle cannot fund.
+			}
 			mayExceed = mayExceed || followsWaitingCorrection && account.getBalance(account.account).Debt > account.debt
 			trace = append(trace, fmt.Sprint(account.steps[len(account.steps)-1], account.getBalance(account.account)))
 		}
