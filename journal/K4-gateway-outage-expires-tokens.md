@@ -8,10 +8,18 @@
 
 **Fix.** The leader's tick has an elapsed time of 0 unless a gateway is connected and has sent a packet within 2 s. The tick itself stays, so settlement, the expiry of promo and the proof that the shard commits all go on.
 
-**What remains.** A failure in front of running gateways, such as that of a load balancer, still counts. A broker cannot tell it from a night without viewers, in which chains must be sealed.
+A failure in front of running gateways, such as that of a load balancer, still counted, because a broker cannot tell it from a night without viewers. Lost earnings are worse than
+a late seal, so the time now also stops 10 minutes after the broker's last request from a viewer.
 
-**Cost.** Without a gateway, no chain is sealed and no session expires.
+| Option | Verdict |
+| --- | --- |
+| Stop at once without viewers | Each visit of a viewer to a small cluster would count for an instant, so its chains would never be sealed |
+| Probe the public address | A broker often cannot reach it, and reaching it from inside says little about viewers |
+| **Stop after 10 minutes** | An outage of any length takes 10 minutes of a window of 24 hours |
 
-**Tests.** `TestServingTimeCountsOnlyWhileAGatewayIsConnected` and `TestOutageOfAllGatewaysExpiresNoToken`.
+**What remains.** Those 10 minutes count, and so does an outage that some viewers get past.
 
-`TestServingTimeStopsWhileNoViewerCanReachARunningGateway` shows what remains, and is expected to fail.
+**Cost.** Without a gateway, or without viewers, no chain is sealed and no session expires.
+
+**Tests.** `TestServingTimeCountsOnlyWhileAGatewayIsConnected`, `TestOutageOfAllGatewaysExpiresNoToken` and `TestServingTimeStopsWhileNoViewerCanReachARunningGateway`,
+whose last step shows what remains, and is expected to fail.

@@ -30,6 +30,8 @@ const (
 	finalWriteTimeout = 200 * time.Millisecond
 	// maxGatewaySilence is several heartbeats of a gateway.
 	maxGatewaySilence = 2 * time.Second
+	// maxViewerSilence is the time without a viewer's request after which a broker assumes an outage in front of the gateways.
+	maxViewerSilence = 10 * time.Minute
 )
 
 // connection serves the batch protocol to one router.
@@ -94,8 +96,9 @@ var processStart = time.Now()
 
 // isReachableByViewers reports whether a connection could carry a redemption. A gateway that uses
 // the tracker sends a packet several times a second, so a silent one has hung or is cut off.
+// Nothing tells a failed load balancer from a time without viewers, so neither counts for long.
 func (p *Pipeline) isReachableByViewers(now time.Time) bool {
-	return p.HasGateway(now)
+	return now.Sub(processStart)-time.Duration(p.viewerRequestAt.Load()) <= maxViewerSilence && p.HasGateway(now)
 }
 
 // HasGateway reports whether a gateway is connected, accepted and not silent.

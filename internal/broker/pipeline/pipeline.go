@@ -94,6 +94,7 @@ type Pipeline struct {
 	acceptsGateways atomic.Bool
 	// offersTracker is set once the broker has caught up or leads a shard.
 	offersTracker   atomic.Bool
+	viewerRequestAt atomic.Int64 // from processStart to the last request of a viewer, or to New
 	connectionMutex sync.Mutex
 	connections     map[*connection]struct{}
 
@@ -150,6 +151,7 @@ func New(options Options, shards []*shardstate.Shard) *Pipeline {
 	for _, s := range shards {
 		p.shards = append(p.shards, &leaderState{Shard: s})
 	}
+	p.viewerRequestAt.Store(int64(time.Since(processStart)))
 	p.proposalPool.create = func() *proposal { return newProposal(p) }
 	p.workerPool.create = func() *worker { return newWorker(p) }
 	p.roundTimer = pacing.NewStoppedTimer(p.runRound)

@@ -80,7 +80,7 @@ func TestUnconfirmedClockDatesNoBillingAndNoEntryBackwards(t *testing.T) {
 func TestServingTimeCountsOnlyWhileAGatewayIsConnected(t *testing.T) {
 	owner := newOfflinePipeline(createCluster(t))
 	owner.AcceptGateways()
-	now, gateway := time.Now().Add(time.Hour), &connection{kind: kindGateway, requestsTracker: true}
+	now, gateway := time.Now().Add(time.Minute), &connection{kind: kindGateway, requestsTracker: true}
 	owner.connections[&connection{kind: kindPrivileged}] = struct{}{}
 	testutil.RequireEqual(t, "reachable with only a broker", owner.isReachableByViewers(now), false)
 	owner.connections[gateway] = struct{}{}
@@ -109,13 +109,28 @@ func TestRepeatedWriteLeavesItsNoteOutOfTheLog(t *testing.T) {
 func TestServingTimeStopsWhileNoViewerCanReachARunningGateway(t *testing.T) {
 	owner := newOfflinePipeline(createCluster(t))
 	owner.AcceptGateways()
-	// The gateway has no viewer, and sends only its heartbeats.
+	// The gateway sends its heartbeats throughout.
 	now, gateway := time.Now(), &connection{kind: kindGateway, requestsTracker: true}
-	gateway.receivedAt.Store(int64(now.Sub(processStart)))
 	owner.connections[gateway] = struct{}{}
+	isReachableAfter := func(duration time.Duration) bool {
+		now = now.Add(duration)
+		gateway.receivedAt.Store(int64(now.Sub(processStart)))
+		return owner.isReachableByViewers(now)
+	}
+	receiveRequest := func(message protocol.Message) {
+		p := newProposal(owner)
+		p.shard = owner.shards[0]
+		p.batches = []*inboundBatch{{connection: gateway, arrival: now, requests: encodeRequests(message)}}
+		p.decode(owner.limits, now)
+	}
+	testutil.RequireEqual(t, "reachable after a long silence", isReachableAfter(2*maxViewerSilence), false)
+	receiveRequest(&op.Request{Operation: &op.GetMetadata{}})
+	testutil.RequireEqual(t, "reachable after a request of a service", isReachableAfter(time.Second), false)
+	receiveRequest(&protocol.GetBalance{})
+	testutil.RequireEqual(t, "reachable after a request of a viewer", isReachableAfter(time.Second), true)
 	var violation error
-	if owner.isReachableByViewers(now) {
-		violation = errors.New("serving time advances")
+	if isReachableAfter(maxViewerSilence / 2) {
+		violation = errors.New("serving time advances at the start of an outage")
 	}
 	testutil.ExpectBug(t, "K4", violation)
 }

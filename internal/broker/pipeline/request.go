@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"slices"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
@@ -136,6 +137,9 @@ func (p *proposal) decode(limits *accountLimits, now time.Time) {
 		}
 	}
 	limits.admitRequests(p.requests, now)
+	if slices.ContainsFunc(p.requests, func(r request) bool { return r.handler != nil && !r.handler.isBrokerOnly }) {
+		p.pipeline.viewerRequestAt.Store(int64(now.Sub(processStart)))
+	}
 }
 
 func (p *proposal) decodeRequest(r *request, body []byte) (demand, *protocol.Error) {
