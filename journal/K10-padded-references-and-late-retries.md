@@ -8,12 +8,13 @@
 
 **Cause.** Later releases also claim the canonical form of a number, but 0.2.0 did not. The ledger has only digests, so no migration can add those claims.
 
-**Fix.** If a shard had accounts before version 4, a write with a numeric reference first checks that its account has used no padded form of up to 20 digits. Checking the claims in place
+**Fix.** If a shard had accounts before version 4, a write with a numeric reference first checks that its account has used no padded form of up to 20 digits, and none of `+123`, `'123`, `123.0` and `123.00`. Checking the claims in place
 of the deposits would be wrong: a refused spelling leaves a claim too, and would turn the repeat of an accepted one into a conflict.
 
-**Cost.** In an upgraded cluster, a reference of 7 digits adds 13 operations. The ledger does not record whether it ever ran 0.2.0, so clusters that began with 0.3.0 or 0.4.0 pay this too. References that start with a letter cost nothing.
+**Cost.** In an upgraded cluster, a reference of 7 digits adds 17 operations. The ledger does not record whether it ever ran 0.2.0, so clusters that began with 0.3.0 or 0.4.0 pay this too. References that start with a letter cost nothing.
 
-**What remains.** Other spellings that 0.2.0 stored, such as `+123`, and a padded number of another account, are not found.
+**What remains.** Other spellings that 0.2.0 stored, such as `123e1` for `1230`, and a padded number of another account, are not found. A digest can only be
+looked up by guessing its text, and a number has unboundedly many spellings, so no complete fix exists.
 
 ## The late retry
 
@@ -25,4 +26,4 @@ of the deposits would be wrong: a refused spelling leaves a claim too, and would
 
 **Tests.** `TestPaddedReferenceOfTheOldestReleaseConflictsWithItsNumber` and `TestRecentWritesAreKeptForTheRetention`.
 
-`TestSignedReferenceOfTheOldestReleaseIsAmongTheCheckedForms` shows what remains, and is expected to fail.
+`TestSignedReferenceOfTheOldestReleaseIsAmongTheCheckedForms` lists the forms. `TestScientificReferenceOfTheOldestReleaseIsAmongTheCheckedForms` shows what remains, and is expected to fail.

@@ -75,14 +75,18 @@ func ListRoundedForms(form string) []string {
 // maxPaddedLength is the length of the longest 64-bit number.
 const maxPaddedLength = 20
 
-// ListPaddedForms returns the other spellings with leading zeros of reference, if it is an integer.
+// ListPaddedForms returns the other spellings of reference, if it is an integer, with
+// leading zeros, a plus sign, an apostrophe, or a fraction of one or two zeros.
 func ListPaddedForms(reference string) (padded []string) {
 	for _, form := range ListCanonicalForms(reference) {
-		for form != "" && isDigits(form) && len(form) < maxPaddedLength {
-			if form = "0" + form; form != reference {
-				padded = append(padded, form)
-			}
+		if form == "" || !isDigits(form) {
+			continue
+		}
+		padded = append(padded, "+"+form, "'"+form, form+".0", form+".00")
+		for len(form) < maxPaddedLength {
+			form = "0" + form
+			padded = append(padded, form)
 		}
 	}
-	return padded
+	return slices.DeleteFunc(padded, func(form string) bool { return form == reference })
 }
