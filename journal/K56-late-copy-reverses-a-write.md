@@ -24,7 +24,7 @@ The first design kept the count of a group's latest item. A late item of an old 
 
 Changes of settings and brokers are not ledger operations of their own. With a call ID, the broker reads their stored outcome first, and stores it afterwards.
 That stops a request that waited in a paused broker. It is not atomic: a broker that is paused between that read and a change of a member still makes the change.
-An override and the removal of a gateway host store no outcome, because they must work while shard 0 does not serve.
+[K195](K195-late-override.md) covers overrides and the removal of a gateway host.
 
 **Cost.** A write without the header takes one more round of the ledger, and a change of the cluster up to two. A group of up to 256 such writes takes 56 bytes in each shard that it concerns, for at least a day.
 

@@ -336,6 +336,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K189: one `chunkpay spend` with the wrong login token blocked the account's later ones](K189-spend-wallet-kept-the-wrong-account.md)
 - [K190: a steering server could get a host past `watch` in another JSON type](K190-steering-field-types.md)
 - [K191: a seeder abandoned a premiere if its ticket was late](K191-premiere-after-a-ticket-timeout.md)
+- [K195: A late copy of an override, or of a gateway host's removal, took effect](K195-late-override.md)
 - [K202: a slow or corrected clock made gateways ignore a freeze](K202-frozen-page-order.md)
 - [K203: a broker with an unconfirmed clock took its shards back every 10 s](K203-unconfirmed-broker-retakes-shards.md)
 - [K204: one gateway with a wrong clock stopped all new logins](K204-gateway-with-wrong-clock.md)
@@ -344,3 +345,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K206: a client that had moved did not leave its next hung gateway](K206-second-hung-gateway.md)
 - [K207: `premiere` accepted a title beside a clear, unlisted video](K207-premiere-with-an-unlisted-file.md)
 - [K208: a leader that no gateway reached kept its shards](K208-leader-without-gateways.md)
+- [K213: After a debtor's top-up, a correction and a chargeback took the same allowance](K213-debtors-top-up.md)

@@ -4,18 +4,22 @@ import (
 	"bufio"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/load/cluster"
+	"github.com/novellastream/chunkpay/internal/rpc/registry"
 )
 
 // adminConnection is one HTTP/1.1 connection to the admin API of a broker.
@@ -43,6 +47,7 @@ func (c adminConnection) sendRequest(method, path, callID, body string) {
 
 // callUntilFinal returns the status of the first response that does not ask for a repeat.
 func (c adminConnection) callUntilFinal(method, path, callID, body string) int {
+	testutil.RequireNoError(c.t, c.SetDeadline(time.Now().Add(2*time.Minute)))
 	for {
 		c.sendRequest(method, path, callID, body)
 		response, err := http.ReadResponse(bufio.NewReader(c), nil)
@@ -130,4 +135,58 @@ func TestLateCopyOfAChangeOfTheClusterChangesNothing(t *testing.T) {
 	h.waitUntil("broker 3 is in the second zone", func() bool {
 		return testutil.Must(testutil.Must(h.admin.GetStatus(h.ctx)).FindBroker(3)).Zone == "second"
 	})
+}
+
+func TestLateCopyOfAnOverrideStartsNoGeneration(t *testing.T) {
+	t.Parallel()
+	h := startOneShard(t)
+	const body = `{"shard": 0, "broker": 1, "accept_data_loss": true}`
+	survivor, others, connection := cluster.Broker(1), []config.Identity{cluster.Broker(2), cluster.Broker(3)}, h.connectAdmin(0)
+	requireStatus := func(expected int, callID string) {
+		t.Helper()
+		testutil.RequireEqual(t, "status of "+callID, connection.callUntilFinal(http.MethodPost, admin.PathOverrides, callID, body), expected)
+	}
+	readShard := func() admin.ShardStatus { return testutil.Must(h.admin.GetStatus(h.ctx)).Shards[0] }
+	loseMajority := func() {
+		h.requireBalancedAudit()
+		testutil.RequireNoError(t, errors.Join(h.Kill(others[0]), h.Kill(others[1])))
+		h.waitUntil("the shard has no leader", func() bool {
+			status := readShard()
+			return status.Leader == 0 && !slices.ContainsFunc(status.Replicas, func(r admin.ReplicaStatus) bool { return r.Role == "leader" })
+		})
+	}
+	requireStatus(http.StatusConflict, "refused")
+	loseMajority()
+	requireStatus(http.StatusConflict, "refused")
+	requireStatus(http.StatusOK, "accepted")
+	testutil.RequireNoError(t, errors.Join(h.Restart(others[0]), h.Restart(others[1]), h.WaitUntilReady(h.ctx, survivor, others[0], others[1])))
+	h.waitUntil("the shard has three voters", func() bool {
+		replicas := readShard().Replicas
+		return len(replicas) == 3 && !slices.ContainsFunc(replicas, func(r admin.ReplicaStatus) bool { return r.Role != "leader" && r.Role != "follower" })
+	})
+	requireStatus(http.StatusOK, "accepted")
+	generation := readShard().Generation
+	loseMajority()
+	requireStatus(http.StatusOK, "accepted")
+	testutil.RequireNoError(t, errors.Join(h.Restart(others[0]), h.Restart(others[1])))
+	h.requireBalancedAudit()
+	testutil.RequireEqual(t, "generation", readShard().Generation, generation)
+}
+
+func TestLateCopyOfTheRemovalOfAGatewayHostRemovesNoLaterOne(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t)
+	gateway, connection := h.Config.Gateways[0], h.connectAdmin(0)
+	isListed := func() bool {
+		return slices.ContainsFunc(testutil.Must(h.admin.GetStatus(h.ctx)).Gateways, func(host registry.Host) bool { return host.ID == gateway.ID && !host.Stopped })
+	}
+	for _, isCopy := range []bool{false, true} {
+		if isCopy {
+			testutil.RequireNoError(t, h.Restart(cluster.Gateway(gateway.ID)))
+		}
+		h.waitUntil("the host is listed", isListed)
+		testutil.RequireNoError(t, h.Kill(cluster.Gateway(gateway.ID)))
+		testutil.RequireEqual(t, "status", connection.callUntilFinal(http.MethodDelete, admin.PathGatewayHosts+gateway.AdminAddress, "removal", ""), http.StatusOK)
+	}
+	testutil.RequireEqual(t, "the host is listed after the copy", isListed(), true)
 }

@@ -77,7 +77,9 @@ func (s *Server) handleDeleteBroker(request *http.Request, log *writeLog) (any, 
 
 func (s *Server) handleDeleteGatewayHost(request *http.Request, log *writeLog) (any, *protocol.Error) {
 	log.recordStart()
-	return struct{}{}, s.options.Backend.RemoveGatewayHost(request.Context(), request.PathValue("address"))
+	return struct{}{}, s.changeClusterOnce(request, nil, func() *protocol.Error {
+		return s.options.Backend.RemoveGatewayHost(request.Context(), request.PathValue("address"))
+	})
 }
 
 func (s *Server) handleOverride(request *http.Request, log *writeLog) (any, *protocol.Error) {
@@ -93,5 +95,19 @@ func (s *Server) handleOverride(request *http.Request, log *writeLog) (any, *pro
 			"accept_data_loss must be true: acknowledged writes of shard %d that broker %d lacks are lost permanently", override.Shard, override.Broker)
 	}
 	log.recordStart("override", override)
-	return s.options.Backend.OverrideShard(request.Context(), override)
+	ctx, write := request.Context(), identifyCall(request, override, override.Shard)
+	if result, code := s.options.Backend.ReadOverride(ctx, override, write.WriteID); code != protocol.CodeOK {
+		return nil, newStoredRefusal(code)
+	} else if result != nil {
+		return result, nil
+	}
+	result, refusal := s.options.Backend.OverrideShard(ctx, override, write.WriteID)
+	if refusal == nil || refusal.Reason.Retryable() {
+		return result, refusal
+	}
+	// Only a shard that serves can store the refusal. Until it does, another attempt may take effect.
+	if stored := s.decideCall(ctx, &write, refusal); stored != nil && !stored.Reason.Retryable() {
+		return nil, stored
+	}
+	return nil, protocol.Errorf(protocol.CodeUnknown, "%s; another attempt of this call may take effect", refusal.Message)
 }

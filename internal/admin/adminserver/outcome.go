@@ -144,11 +144,16 @@ func hashCall(request *http.Request, body any) [sha256.Size]byte {
 	return sha256.Sum256(encoded)
 }
 
+// identifyCall returns the write, without an operation, whose outcome in shard is that of the call.
+func identifyCall(request *http.Request, body any, shard uint16) pendingWrite {
+	digest := hashCall(request, body)
+	return pendingWrite{shard: shard, Request: op.Request{WriteID: op.WriteID{Group: [16]byte(digest[:])}}}
+}
+
 // changeClusterOnce runs change, whose arguments are the path of request and body, unless another
 // attempt of the call has ended.
 func (s *Server) changeClusterOnce(request *http.Request, body any, change func() *protocol.Error) *protocol.Error {
-	ctx, digest := request.Context(), hashCall(request, body)
-	write := pendingWrite{shard: clusterShard, Request: op.Request{WriteID: op.WriteID{Group: [16]byte(digest[:])}}}
+	ctx, write := request.Context(), identifyCall(request, body, clusterShard)
 	replies, failure := s.executeRequests(ctx, []shardRequest{{write.shard, &op.Request{Operation: &op.GetWriteOutcome{ID: write.WriteID}}}})
 	if failure != nil {
 		return failure

@@ -21,6 +21,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/sys/filelimit"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -56,7 +57,10 @@ type Backend interface {
 	// The function sets no member if the members have changed since, so it is safe however long it is delayed.
 	PrepareBrokerChange(ctx context.Context, id uint16, change *admin.BrokerChange) func() *protocol.Error
 	RemoveGatewayHost(ctx context.Context, adminAddress string) *protocol.Error
-	OverrideShard(ctx context.Context, override admin.Override) (*admin.OverrideResult, *protocol.Error)
+	// ReadOverride returns the result or the refusal that the broker of override has under id, or nil and protocol.CodeOK.
+	ReadOverride(ctx context.Context, override admin.Override, id op.WriteID) (*admin.OverrideResult, protocol.Code)
+	// OverrideShard stores its success under id in the shard, and has no effect if the broker of override finds an outcome there.
+	OverrideShard(ctx context.Context, override admin.Override, id op.WriteID) (*admin.OverrideResult, *protocol.Error)
 }
 
 // Router is the part of router.Router that a Server uses.

@@ -84,8 +84,20 @@ func removeBrokerAddress(brokers []wire.BrokerAddress, id uint16) []wire.BrokerA
 	return slices.DeleteFunc(slices.Clone(brokers), func(broker wire.BrokerAddress) bool { return broker.ID == id })
 }
 
+// ReadOverride implements adminserver.Backend.
+func (c *Service) ReadOverride(ctx context.Context, override admin.Override, id op.WriteID) (*admin.OverrideResult, protocol.Code) {
+	start := generationStart{Shard: override.Shard, WriteID: id}
+	// overrideMethod repeats this check, so a failed call is harmless.
+	stored, _ := readOverrideMethod.callBroker(ctx, c, override.Broker, start, protocol.CodeUnavailable)
+	if !stored.IsApplied {
+		return nil, stored.Code
+	}
+	start.Generation = stored.Generation
+	return &admin.OverrideResult{Generation: start.Generation, LostAfter: c.waitForLoss(ctx, override.Broker, start)}, protocol.CodeOK
+}
+
 // OverrideShard implements adminserver.Backend.
-func (c *Service) OverrideShard(ctx context.Context, override admin.Override) (*admin.OverrideResult, *protocol.Error) {
+func (c *Service) OverrideShard(ctx context.Context, override admin.Override, id op.WriteID) (*admin.OverrideResult, *protocol.Error) {
 	answers := c.describeBrokers(ctx)
 	status := buildShardStatus(answers, override.Shard)
 	if status.Leader != 0 {
@@ -108,7 +120,7 @@ func (c *Service) OverrideShard(ctx context.Context, override admin.Override) (*
 	if newest == math.MaxUint16 {
 		return nil, protocol.Errorf(protocol.CodeOverflow, "shard %d has reached generation %d", override.Shard, newest)
 	}
-	start := generationStart{Shard: override.Shard, Generation: max(newest+1, override.MinGeneration)}
+	start := generationStart{Shard: override.Shard, Generation: max(newest+1, override.MinGeneration), WriteID: id}
 	if failure := changeOnBroker(ctx, c, override.Broker, overrideMethod, start); failure != nil {
 		return nil, failure
 	}
@@ -122,7 +134,27 @@ type memberChange struct {
 }
 
 // generationStart is the argument of overrideMethod.
-type generationStart struct{ Shard, Generation uint16 }
+type generationStart struct {
+	Shard, Generation uint16
+	// WriteID is the same in all attempts of one call. Release 0.4.0 omits it.
+	WriteID op.WriteID
+}
+
+// storedOverride is what a replica has under generationStart.WriteID, with its current generation.
+type storedOverride struct {
+	IsApplied  bool
+	Code       protocol.Code
+	Generation uint16
+}
+
+func (c *Service) readOverride(start generationStart) storedOverride {
+	state := c.Shards[start.Shard].Ledger
+	if start.WriteID == (op.WriteID{}) || state.Version() < op.Version4 {
+		return storedOverride{}
+	}
+	result := state.Read(&op.GetWriteOutcome{ID: start.WriteID})
+	return storedOverride{IsApplied: result.Duplicate, Code: result.Code, Generation: state.Status().Generation}
+}
 
 var (
 	// setMemberMethod and removeMemberMethod must be called on the leader of shard 0.
@@ -132,10 +164,19 @@ var (
 	removeMemberMethod = defineChangeMethod("RemoveMember", func(ctx context.Context, c *Service, id replica.NodeID) error {
 		return c.Node.RemoveMember(ctx, id)
 	})
+	readOverrideMethod = defineControlMethod("ReadOverride", func(_ context.Context, c *Service, start generationStart) storedOverride {
+		return c.readOverride(start)
+	})
 	// overrideMethod makes the broker the only voter of a shard, in a new generation.
 	overrideMethod = defineChangeMethod("Override", func(ctx context.Context, c *Service, start generationStart) error {
+		if stored := c.readOverride(start); stored.IsApplied || stored.Code != protocol.CodeOK {
+			return errors.New("another attempt of this call has ended")
+		}
 		batch := ledger.NewBatch(c.Cluster.ShardCount)
 		batch.Append(&op.StartGeneration{Generation: start.Generation})
+		if start.WriteID != (op.WriteID{}) && c.Shards[start.Shard].Ledger.Version() >= op.Version4 {
+			batch.AppendRequest(&op.Request{Operation: &op.DecideWrite{}, WriteID: start.WriteID})
+		}
 		// The loss is dated by the entry before the new generation. A deposed leader's log can end in
 		// entries that are later than the lost writes, so an empty one repeats the last committed time.
 		committed := c.Shards[start.Shard].Ledger.Snapshot()
