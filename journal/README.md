@@ -346,3 +346,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K207: `premiere` accepted a title beside a clear, unlisted video](K207-premiere-with-an-unlisted-file.md)
 - [K208: a leader that no gateway reached kept its shards](K208-leader-without-gateways.md)
 - [K213: After a debtor's top-up, a correction and a chargeback took the same allowance](K213-debtors-top-up.md)
+- [K182: a restore just after a gap credited archived deposits twice](K182-restore-just-after-a-gap.md)
+- [K183: `audit --offline` reported false violations after an abandoned restore](K183-offline-audit-after-an-abandoned-restore.md)

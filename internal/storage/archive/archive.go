@@ -166,7 +166,7 @@ type Writer struct {
 	downloadEventCount int
 
 	graphs graphBuilder
-	// snapshotLoadMutex is held by readHistoryCatalog.
+	// snapshotLoadMutex is held by readOutline.
 	snapshotLoadMutex sync.Mutex
 
 	inventoriesMutex     sync.Mutex

@@ -175,8 +175,16 @@ func (w *Writer) startTimeline(ctx context.Context, source Source, shard *shardA
 		})
 		return err
 	})
-	if err = cmp.Or(refusal, err); err == nil && !next.followsRollback {
-		next.followsRollback, err = w.checkFork(shard, file)
+	var outline snapshotOutline
+	if err = cmp.Or(refusal, err); err == nil {
+		outline, err = w.readOutline(shard, file)
+	}
+	if err == nil && !next.followsRollback {
+		next.followsRollback, err = w.checkFork(shard, file.Position, outline.catalog)
+	}
+	if err == nil {
+		// A restore starts from the last listed snapshot, and would credit the deposits of a missing spill again.
+		err = shard.fetchMissingSpills(ctx, source, outline.spills)
 	}
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(next.directory))
@@ -190,4 +198,21 @@ func (w *Writer) startTimeline(ctx context.Context, source Source, shard *shardA
 			"shard", shard.id, "after_entry", end.EntryCount, "until_entry", start.EntryCount, "generation", start.Generation)
 	}
 	return start, errors.Join(err, w.editManifest(markIncomplete))
+}
+
+// snapshotOutline lists the files that belong to a snapshot.
+type snapshotOutline struct {
+	catalog history.Catalog
+	spills  []ledger.Spill
+}
+
+// readOutline loads one snapshot at a time, since each takes the memory of its shard.
+func (w *Writer) readOutline(shard *shardArchive, file snapshotFile) (snapshotOutline, error) {
+	w.snapshotLoadMutex.Lock()
+	defer w.snapshotLoadMutex.Unlock()
+	recorder := history.NewRecorder(shard.id, shard.shardCount)
+	if err := file.read(recorder.Restore); err != nil {
+		return snapshotOutline{}, err
+	}
+	return snapshotOutline{recorder.GetCatalog(), recorder.Ledger.ListSpills()}, nil
 }

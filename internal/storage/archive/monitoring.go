@@ -52,6 +52,11 @@ func (w *Writer) NewMonitoringHandler() http.Handler {
 		if lag := w.measureLag(); lag > maxReadyLag {
 			return "", fmt.Errorf("the archive is %v behind, expected at most %v", lag.Round(time.Second), maxReadyLag)
 		}
+		for _, shard := range w.shards {
+			if end, _ := shard.findEnd(); shard.historyTimeline.Load() < end.Timeline {
+				return "", fmt.Errorf("the history of the last gap of shard %d has not been fetched yet", shard.id)
+			}
+		}
 		return "ok", nil
 	})
 	return mux

@@ -24,6 +24,8 @@ type replayer struct {
 	timeline *timeline
 	// cursor is that of the entry or snapshot being applied, or else of the last one.
 	cursor Cursor
+	// forkTimeline, unless it is 0, is the number of a timeline that readMore does not enter.
+	forkTimeline uint64
 	// pending holds verified records that are not applied yet.
 	pending []byte
 	// replayedSize counts the bytes of applied entries.
@@ -165,6 +167,9 @@ func (r *replayer) readMore() (more bool, err error) {
 	}
 	stop, log := r.cursor, r.timeline.log
 	for _, file := range snapshots {
+		if r.forkTimeline != 0 && file.timeline.number >= r.forkTimeline {
+			break
+		}
 		if file.getCursor().isAfter(stop) && r.crossGap(file) {
 			break
 		}
@@ -216,7 +221,38 @@ func (a *Archive) newReplayers(accept func(snapshotFile) bool) []*replayer {
 
 // advanceToCut advances the replayers of all shards, concurrently, to the last
 // consistent cut: no shard has then applied an entry whose cause another lacks.
+// The frontiers on the two sides of a fork are not comparable, so all shards cross it together.
 func advanceToCut(ctx context.Context, replayers []*replayer) error {
+	for {
+		for _, r := range replayers {
+			r.forkTimeline = r.archive.findFork(r.cursor.Timeline)
+		}
+		if err := advanceToCutBeforeFork(ctx, replayers); err != nil {
+			return err
+		}
+		var hasCrossed atomic.Bool
+		err := forEachShard(replayers, func(r *replayer) error {
+			if r.forkTimeline == 0 {
+				return nil
+			}
+			// The fork discards the remaining entries, also those whose causes are not archived.
+			if err := r.advance(ctx, nil); err != nil {
+				return err
+			}
+			r.forkTimeline = 0
+			more, err := r.readMore()
+			if more {
+				hasCrossed.Store(true)
+			}
+			return err
+		})
+		if err != nil || !hasCrossed.Load() {
+			return err
+		}
+	}
+}
+
+func advanceToCutBeforeFork(ctx context.Context, replayers []*replayer) error {
 	frontiers := make([]ledger.Frontier, len(replayers))
 	for {
 		for id, r := range replayers {

@@ -36,17 +36,13 @@ func (w *Writer) checkRollback(shard *shardArchive, position ledger.Position, is
 		ErrRolledBack, position.EntryCount, position.Generation, end.EntryCount, generation))
 }
 
-// checkFork is checkRollback for a downloaded snapshot, whose shard may have passed the archive's entry count since a rollback.
+// checkFork is checkRollback for the catalog of a snapshot, whose shard may have passed the archive's entry count since a rollback.
 // The restart after a rollback starts a segment of the history. The segment with the archive's last entry count then
 // begins at a time after that entry, and with another first entry than the archive has.
-func (w *Writer) checkFork(shard *shardArchive, downloaded snapshotFile) (isRollback bool, err error) {
+func (w *Writer) checkFork(shard *shardArchive, position ledger.Position, catalog history.Catalog) (isRollback bool, err error) {
 	last, end := shard.findReadableEnd()
-	if end.EntryCount == 0 || end.Generation != downloaded.Position.Generation {
+	if end.EntryCount == 0 || end.Generation != position.Generation {
 		return false, nil
-	}
-	catalog, err := w.readHistoryCatalog(shard, downloaded)
-	if err != nil {
-		return false, err
 	}
 	segments := append(slices.Clip(catalog.Closed), catalog.Open)
 	index := slices.IndexFunc(segments, func(segment history.Segment) bool {
@@ -65,16 +61,7 @@ func (w *Writer) checkFork(shard *shardArchive, downloaded snapshotFile) (isRoll
 	if !isFork {
 		return false, nil
 	}
-	return w.checkRollback(shard, downloaded.Position, true)
-}
-
-// readHistoryCatalog loads one snapshot at a time, since each takes the memory of its shard.
-func (w *Writer) readHistoryCatalog(shard *shardArchive, file snapshotFile) (history.Catalog, error) {
-	w.snapshotLoadMutex.Lock()
-	defer w.snapshotLoadMutex.Unlock()
-	recorder := history.NewRecorder(shard.id, shard.shardCount)
-	err := file.read(recorder.Restore)
-	return recorder.GetCatalog(), err
+	return w.checkRollback(shard, position, true)
 }
 
 // findEntryTime returns the time of the entry that ends at entryCount, in Unix milliseconds.
@@ -91,9 +78,27 @@ func (w *Writer) findEndTime(shard *shardArchive, t *timeline, end ledger.Positi
 	}
 	for _, file := range shard.listSnapshots() {
 		if file.getCursor() == (Cursor{t.number, end.EntryCount}) {
-			catalog, err := w.readHistoryCatalog(shard, file) // A replay reports the damage.
-			return catalog.Open.EndMillis, err == nil
+			outline, err := w.readOutline(shard, file) // A replay reports the damage.
+			return outline.catalog.Open.EndMillis, err == nil
 		}
 	}
 	return 0, false
+}
+
+// findFork returns the number of the first timeline after the one with number that starts before its predecessor's
+// end, or 0. An abandoned restore, a second restore of the same generation and an accepted rollback each leave one.
+func (s *shardArchive) findFork(number uint64) uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index, t := range s.timelines[1:] {
+		first := slices.IndexFunc(s.snapshots, func(file snapshotFile) bool { return file.timeline == t })
+		if t.number <= number || first < 0 {
+			continue
+		}
+		start, end := s.snapshots[first].Position, s.timelines[index].end
+		if t.followsRollback || start.Generation < end.Generation || start.Generation == end.Generation && start.EntryCount < end.EntryCount {
+			return t.number
+		}
+	}
+	return 0
 }

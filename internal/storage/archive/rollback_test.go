@@ -75,3 +75,34 @@ func TestOutagesAndClockStepsAreNoRollback(t *testing.T) {
 		c.updateArchive(directory, func(writer *Writer) { testutil.RequireNoError(t, writer.Fetch(t.Context(), c)) })
 	}
 }
+
+func TestAuditCrossesAnAbandonedRestore(t *testing.T) {
+	for seed := range uint64(5) {
+		c, directory := newTestCluster(t, seed), t.TempDir()
+		c.upgradeToLatest()
+		c.runSteps(300)
+		c.backUp(directory)
+		returnToEarlierDisks, earlierKeepers, earlierChains := c.captureDisks(), c.keepers, c.chains
+		c.restore(directory, RestoreOptions{})
+		c.backUp(directory)
+		c.runSteps(300)
+		c.backUp(directory)
+		// The shards end at different times.
+		c.runSteps(100)
+		c.fetchOneShard(directory, 1)
+
+		c.keepers, c.chains, c.restoreID = earlierKeepers, earlierChains, ""
+		for id, keeper := range c.keepers {
+			c.shards[id] = keeper.Ledger
+		}
+		returnToEarlierDisks()
+		c.backUp(directory)
+		before := testutil.Must(c.openArchive(directory).Audit(t.Context()))
+		c.runSteps(300)
+		c.backUp(directory)
+		after := testutil.Must(c.openArchive(directory).Audit(t.Context()))
+		if !before.Balanced || !after.Balanced || after.EventCount <= before.EventCount {
+			t.Errorf("seed %d: the audits have %d and %d events, and the violations %q and %q", seed, before.EventCount, after.EventCount, before.Violations, after.Violations)
+		}
+	}
+}

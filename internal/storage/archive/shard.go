@@ -45,6 +45,10 @@ type shardArchive struct {
 	notesEnd *ledger.Position
 	// currentAsOf is the start of the last successful fetch, in Unix nanoseconds.
 	currentAsOf atomic.Int64
+	// historyTimeline is the number of the last timeline for whose start the history files have been fetched.
+	historyTimeline atomic.Uint64
+	// spillMutex is held by writeSpill.
+	spillMutex sync.Mutex
 	// indexer is created by the first update of the history.
 	indexer *indexer
 	// inventoryErr and catalogErr say why load had to derive either from the directory.
@@ -78,6 +82,7 @@ func newShardArchive(archiveDirectory string, id uint16, content *manifest) *sha
 
 func (s *shardArchive) load() error {
 	s.loadCatalog()
+	s.historyTimeline.Store(s.catalog.getFetched().Timeline)
 	return s.loadInventory()
 }
 

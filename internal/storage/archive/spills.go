@@ -6,7 +6,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/storage/references"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // claimTimeout is longer than the time from the claim of a reference to its deposit.
@@ -27,7 +29,7 @@ func (r *replayer) recordPendingSpills() {
 func (r *replayer) writeSpills() (err error) {
 	for index, file := range r.newSpills {
 		if spills := r.state.ListSpills(); r.archive.spills.IsMissing(spills, index) {
-			err = errors.Join(err, r.archive.spills.Write(spills, index, file))
+			err = errors.Join(err, r.archive.writeSpill(spills, index, file))
 		}
 	}
 	clear(r.newSpills)
@@ -57,7 +59,31 @@ func (r *replayer) readSpillsSince(cutoff time.Time) (files [][]byte) {
 	return files
 }
 
-// fetchSpills fetches the spills of a gap. It also verifies one in each round.
+// writeSpill orders the writes of a fetch and a replay, which may be of the same spill.
+func (s *shardArchive) writeSpill(spills []ledger.Spill, index int, file []byte) error {
+	s.spillMutex.Lock()
+	defer s.spillMutex.Unlock()
+	return s.spills.Write(spills, index, file)
+}
+
+// fetchMissingSpills skips only the spills that no broker has. fetchSpills reports those, and asks for them again.
+func (s *shardArchive) fetchMissingSpills(ctx context.Context, source Source, spills []ledger.Spill) error {
+	for index, spill := range spills {
+		if !s.spills.IsMissing(spills, index) {
+			continue
+		}
+		file, err := source.ReadSpill(ctx, s.id, references.FormatName(index, spill.Checksum))
+		if err == nil {
+			err = s.writeSpill(spills, index, file)
+		}
+		if err != nil && !hasCode(err, protocol.CodeNotFound) {
+			return err
+		}
+	}
+	return nil
+}
+
+// fetchSpills replaces missing and damaged spills. It verifies one in each round.
 func (i *indexer) fetchSpills(ctx context.Context, source Source) error {
 	store, spills, previous := i.archive.spills, i.state.ListSpills(), i.spillErrors
 	i.spillErrors = map[int]error{}
@@ -69,7 +95,7 @@ func (i *indexer) fetchSpills(ctx context.Context, source Source) error {
 		if _, damage := store.Read(spills, index); damage != nil {
 			file, err := source.ReadSpill(ctx, i.archive.id, references.FormatName(index, spill.Checksum))
 			if err == nil {
-				err = store.Write(spills, index, file)
+				err = i.archive.writeSpill(spills, index, file)
 			}
 			if err != nil {
 				i.spillErrors[index] = errors.Join(damage, err)

@@ -1,11 +1,15 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/ledger"
@@ -62,4 +66,49 @@ func TestArchiveKeepsEverySpill(t *testing.T) {
 			testutil.RequireEqual(t, "code of another account's claim", claim.Code, protocol.CodeConflict)
 		}
 	}
+}
+
+// spillRefusingSource is a cluster that is lost after it has sent its snapshots.
+type spillRefusingSource struct{ *testCluster }
+
+func (spillRefusingSource) ReadSpill(context.Context, uint16, string) ([]byte, error) {
+	return nil, protocol.NewError(protocol.CodeUnavailable)
+}
+
+func TestSnapshotOfAGapIsNeverRestoredWithoutItsSpills(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, directory := newTestCluster(t, 1), t.TempDir()
+		c.upgradeShards()
+		c.writeTexts(testPayer, "archived")
+		c.backUp(directory)
+		c.fillSpill("in a gap")
+		c.dropRecords()
+		c.updateArchive(directory, func(writer *Writer) {
+			if err := writer.Fetch(t.Context(), spillRefusingSource{c}); !IsClusterFailure(err) {
+				t.Errorf("Fetch returned %v, expected the refusal of the spill", err)
+			}
+		})
+		testutil.Must(c.tryRestore(t, copyArchive(t, directory), RestoreOptions{}))
+
+		readReadiness := func(writer *Writer) int {
+			response := httptest.NewRecorder()
+			writer.NewMonitoringHandler().ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/readyz", nil))
+			return response.Code
+		}
+		// The second process finds the snapshot in the archive.
+		for range 2 {
+			c.updateArchive(directory, func(writer *Writer) {
+				testutil.RequireNoError(t, writer.Fetch(t.Context(), c))
+				testutil.RequireEqual(t, "status before the history of the gap", readReadiness(writer), http.StatusServiceUnavailable)
+			})
+		}
+		copied := copyArchive(t, directory)
+		c.updateArchive(directory, func(writer *Writer) {
+			testutil.RequireNoError(t, writer.Summarize(t.Context(), c))
+			testutil.RequireEqual(t, "status with the history of the gap", readReadiness(writer), http.StatusOK)
+		})
+		testutil.Must(c.tryRestore(t, directory, RestoreOptions{}))
+		c.restore(copied, RestoreOptions{AcceptDataLoss: true})
+		testutil.RequireEqual(t, "IsLost", c.shards[0].ListSpills()[0].IsLost, false)
+	})
 }

@@ -251,6 +251,7 @@ func (i *indexer) updateHistory(ctx context.Context, source Source) error {
 		}
 	}
 	if fetchErr == nil {
+		s.historyTimeline.Store(i.cursor.Timeline)
 		fetchErr = i.fetchOpenNotes(ctx, source, &current)
 	}
 	return errors.Join(fetchErr, i.fetchNames(ctx, source), i.fetchSpills(ctx, source), i.storeCatalog(), s.store.DeleteOthers(segments, current.Open.Start))
