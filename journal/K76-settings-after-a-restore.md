@@ -13,7 +13,7 @@ that mark does a broker replace a missing signing key. Without it, one broker th
 
 To let gateways accept any revision after a change of the restore would have let a broker of the old history revert the settings.
 
-What remains: two restores from two copies of `chunkpay.toml` can still share a generation. Restart the gateways then, or pass `--generation`.
+Two restores from two copies of `chunkpay.toml` and of the archive can still share a generation. Gateways follow the second since the fix of [K192](K192-stale-settings-within-a-generation.md).
 
 ## Tests
 

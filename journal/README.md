@@ -348,3 +348,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K213: After a debtor's top-up, a correction and a chargeback took the same allowance](K213-debtors-top-up.md)
 - [K182: a restore just after a gap credited archived deposits twice](K182-restore-just-after-a-gap.md)
 - [K183: `audit --offline` reported false violations after an abandoned restore](K183-offline-audit-after-an-abandoned-restore.md)
+- [K192: a rollback or a repeated generation left gateways on stale settings](K192-stale-settings-within-a-generation.md)
+- [K193: a restore lifted the kill switch, and an abandoned one hid it](K193-kill-switch-across-a-restore.md)
+- [K194: `up` started a second copy of a production broker](K194-up-in-the-production-directory.md)

@@ -29,6 +29,9 @@ func newRotateAdminKeyCommand() *cobra.Command {
 			change, result = settings.RetireAdminKeys, "Only tokens of the current keys/admin.key are valid."
 		}
 		if err = change(); err == nil {
+			err = settings.AttachRolloutOrder()
+		}
+		if err == nil {
 			fmt.Fprintln(command.OutOrStdout(), result, "Copy keys/admin.jwks to every broker.")
 		}
 		return err

@@ -52,7 +52,8 @@ func newRestoreCommand() *cobra.Command {
 				return printResult(command, restored, func(output io.Writer) {
 					printRestored(output, restored, options.StopAtCut)
 					fmt.Fprintf(output, "%s now names restore %v, in place of %v. Send it to every host.\n"+
-						"The shards serve once every listed broker has started on its restored disk.\n", config.FileName, settings.Restore, previous)
+						"The shards serve once every listed broker has started on its restored disk. If a listed host is down, start its broker on another host\n"+
+						"under the same name, or delete its entry from %[1]s and the new data directories, and restore again.\n", config.FileName, settings.Restore, previous)
 				})
 			})
 		},

@@ -52,6 +52,11 @@ func setRollout(command *cobra.Command, client *adminclient.Client, percent uint
 		if err != nil {
 			return errors.Join(ledgerErr, err)
 		}
+		if ledgerErr != nil && len(outcome.Confirmed) > 0 {
+			if err := cluster.RecordRolloutOrder(percent, outcome.IssuedAtMillis); err != nil {
+				command.PrintErrf("The order cannot be recorded, so repeat it if you rotate the admin key before the ledger serves: %v\n", err)
+			}
+		}
 		if ledgerErr != nil {
 			return reportOrder(command, outcome, percent, ledgerErr, changeOthers != nil)
 		}

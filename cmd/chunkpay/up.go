@@ -24,6 +24,10 @@ func newUpCommand() *cobra.Command {
 		Example: "  chunkpay up\n  chunkpay up --dir staging",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			// CHUNKPAY_DIR may name production, whose brokers must not run twice. Start reports a failure of Load.
+			if settings, err := config.Load(getDirectory(command)); err == nil && !settings.IsLocal() {
+				return fmt.Errorf("the cluster in %s has brokers on other hosts, and `up` runs only a cluster on loopback; pass --dir with another directory", settings.Directory)
+			}
 			running, err := cluster.Start(command.Context(), cluster.Options{Directory: getDirectory(command)})
 			if err != nil {
 				return err

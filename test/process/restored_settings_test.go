@@ -5,12 +5,14 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/gateway/hoststate"
 	"github.com/novellastream/chunkpay/internal/load/cluster"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
@@ -51,6 +53,43 @@ func TestGatewayFollowsTwoRestoresFromOneCopy(t *testing.T) {
 			h.changePrice(surviving, newPrice)
 		}
 	}
+}
+
+func TestGatewayFollowsTwoRestoresOfOneGeneration(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t)
+	surviving, copies := h.connectRouter(), t.TempDir()
+	h.requireOutput("backup", true, "Archived")
+	copyPaths(t, copies, os.DirFS(h.Config.Directory), "archive", config.FileName)
+	for _, prices := range [][]uint32{{110, 120, 130}, {150}} {
+		copyPaths(t, h.Config.Directory, os.DirFS(copies), "archive", config.FileName)
+		h.restoreFromArchive()
+		testutil.RequireEqual(t, "generation", h.Config.Restore.Generation, 1)
+		for _, newPrice := range prices {
+			h.changePrice(surviving, newPrice)
+		}
+	}
+}
+
+func TestKillSwitchOutlastsARestoreThatLosesIt(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t)
+	h.requireOutput("backup", true, "Archived")
+	h.waitUntil("the gateway has stored the order and the setting", func() bool {
+		h.requireOutput("settings --rollout 0", true, "")
+		time.Sleep(2 * time.Second)
+		state := hoststate.Open(h.Config, cluster.Gateway(1)).Read()
+		return state.Order.Token != "" && state.Notice.Rollout.SetAtMillis >= state.Order.IssuedAtMillis
+	})
+	h.restoreFromArchive()
+	testutil.WaitUntil(t, time.Minute, "the restored ledger has the order", func() bool {
+		output, _ := h.runCommand("settings")
+		return strings.Contains(output, "rollout limit  0%")
+	})
+	late := h.connectRouter()
+	h.waitForMetadata(late, "rollout 0", func(metadata *wire.Metadata) bool { return metadata.RolloutPercent == 0 })
+	h.requireOutput("settings --rollout 100", true, "")
+	h.waitForMetadata(late, "rollout 100", func(metadata *wire.Metadata) bool { return metadata.RolloutPercent == 100 })
 }
 
 func TestGatewayFollowsAnAbandonedRestore(t *testing.T) {
@@ -173,9 +212,10 @@ func TestKillSwitchOutlastsARotationDuringTheOutage(t *testing.T) {
 	h.requireOutput("settings --price 110", true, "")
 	late := h.connectRouter()
 	h.waitForMetadata(late, "price 110", func(metadata *wire.Metadata) bool { return metadata.Parameters.Price == 110 })
-	var violation error
-	if percent := late.Metadata().RolloutPercent; percent != 0 {
-		violation = fmt.Errorf("a gateway that has missed the order gets the rollout %d%%", percent)
-	}
-	testutil.ExpectBug(t, "K79", violation)
+	testutil.RequireEqual(t, "rollout of a gateway that has missed the order", late.Metadata().RolloutPercent, 0)
+	h.requireOutput("settings --rollout 100", true, "")
+	h.applyToBrokers(h.Terminate)
+	h.restartBrokers()
+	h.changePrice(late, 120)
+	testutil.RequireEqual(t, "rollout after the order is lifted", late.Metadata().RolloutPercent, 100)
 }

@@ -53,3 +53,14 @@ func TestBackupThatWasStoppedDuringARollbackKeepsItsWrites(t *testing.T) {
 	h.restoreFromArchive()
 	h.requireOutput("balance "+subject, true, "4242")
 }
+
+func TestGatewayFollowsTheSettingsOfRolledBackDisks(t *testing.T) {
+	t.Parallel()
+	h, rollBack := startWithDiskCopies(t)
+	surviving := h.connectRouter()
+	for _, newPrice := range []uint32{110, 120, 130} {
+		h.changePrice(surviving, newPrice)
+	}
+	rollBack()
+	h.changePrice(surviving, 150)
+}

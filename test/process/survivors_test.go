@@ -1,6 +1,8 @@
 package process_test
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -86,4 +88,42 @@ func TestUnfinishedRestoreIsRefusedAndRepeated(t *testing.T) {
 	h.restartBrokers()
 	h.requireOutput("balance "+subject, true, "777")
 	h.requireBalancedAudit()
+}
+
+func TestRestoreWithAHostDownSaysHowToServe(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t)
+	subject, down := h.createAccount(payword.Cash, 777), cluster.Broker(3)
+	h.requireOutput("backup", true, "Archived")
+	h.applyToBrokers(h.Kill)
+	h.applyToBrokers(h.WipeDisk)
+	h.requireOutput("restore", true, "If a listed host is down, start its broker on another host")
+	testutil.RequireNoError(t, errors.Join(h.WipeDisk(down), h.Restart(cluster.Broker(1)), h.Restart(cluster.Broker(2))))
+	h.waitUntil("status fails with the advice", func() bool {
+		output, err := h.runCommand("status")
+		return err != nil && strings.Contains(output, "Start brokers [3], on new hosts if necessary. If a disk is lost, start its broker with an empty data directory")
+	})
+	testutil.RequireNoError(t, errors.Join(h.Restart(down), h.WaitUntilReady(h.ctx, h.ListNodes()...)))
+	h.requireOutput("balance "+subject, true, "777")
+	h.requireBalancedAudit()
+}
+
+func TestUpRefusesAClusterOfOtherHosts(t *testing.T) {
+	t.Parallel()
+	settings, directory := config.NewCluster(), t.TempDir()
+	settings.Origin.Address = "127.0.0.1:1"
+	// The addresses are reserved for documentation. The directory has no keys, so no node can start or dial them.
+	for id := uint16(1); id <= 3; id++ {
+		settings.Brokers = append(settings.Brokers, config.Node{ID: id, Address: fmt.Sprintf("192.0.2.%d:7100", id), AdminAddress: fmt.Sprintf("192.0.2.%d:7101", id)})
+	}
+	settings.Gateways, settings.Directory = []config.Node{{ID: 1, Address: "127.0.0.1:2", AdminAddress: "127.0.0.1:3"}}, directory
+	settings.ID = strings.Repeat("a", 32)
+	settings.RecordFounders()
+	testutil.RequireNoError(t, settings.Save())
+	command := exec.CommandContext(t.Context(), clustertest.BuildExecutable(t), "up")
+	command.Env = append(os.Environ(), "CHUNKPAY_DIR="+directory)
+	if output, err := command.CombinedOutput(); err == nil || !strings.Contains(string(output), "has brokers on other hosts") {
+		t.Errorf("up ended with %v, expected a refusal: %s", err, output)
+	}
+	testutil.RequireEqual(t, "count of files in the directory", len(testutil.Must(os.ReadDir(directory))), 1)
 }

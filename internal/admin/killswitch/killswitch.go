@@ -32,6 +32,8 @@ type Outcome struct {
 	Confirmed []string `json:"confirmed"`
 	// Failures maps each other admin address to its error.
 	Failures map[string]string `json:"failures,omitempty"`
+	// IssuedAtMillis is the time of the order, which follows every earlier order and setting.
+	IssuedAtMillis int64 `json:"-"`
 	// latestMillis is the latest registry.OrderReceipt.LatestMillis.
 	latestMillis int64
 }
@@ -51,7 +53,7 @@ func SendOrder(ctx context.Context, cluster *config.Cluster, client *adminclient
 		if err != nil {
 			return nil, err
 		}
-		d := &delivery{adminTLS: adminTLS, isStarted: map[string]bool{}, outcome: Outcome{Failures: map[string]string{}}}
+		d := &delivery{adminTLS: adminTLS, isStarted: map[string]bool{}, outcome: Outcome{IssuedAtMillis: issuedAtMillis, Failures: map[string]string{}}}
 		d.body, _ = json.Marshal(registry.OrderRequest{Order: token}) // A string always encodes.
 		d.sendToAll(ctx, cluster, client, viewerTLS)
 		if d.outcome.latestMillis <= issuedAtMillis || !isFirstAttempt {

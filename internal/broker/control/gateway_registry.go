@@ -53,7 +53,17 @@ func (g *gatewayRegistry) open(c *Service, dataDirectory string) (err error) {
 	if token, readErr := os.ReadFile(g.orderPath); err == nil && readErr == nil {
 		g.ReceiveOrder(string(token))
 	}
+	if err == nil {
+		g.receiveAttachedOrder()
+	}
 	return err
+}
+
+// receiveAttachedOrder takes the order that a rotation of the admin key has signed again.
+func (g *gatewayRegistry) receiveAttachedOrder() {
+	if token := auth.FindAttachedOrder(g.adminKeySet.Get()); token != "" {
+		g.ReceiveOrder(token)
+	}
 }
 
 func (g *gatewayRegistry) getOrder() auth.RolloutOrder {
@@ -96,6 +106,7 @@ func (g *gatewayRegistry) findRolloutLimit(settings *admin.Settings) *uint8 {
 func (g *gatewayRegistry) run(ctx context.Context) {
 	for savedToken := ""; ctx.Err() == nil; {
 		_ = pacing.WaitForAlignedTime(ctx, registryInterval) // They are saved once more after ctx has ended.
+		g.receiveAttachedOrder()
 		err := g.Save(g.path)
 		if token := g.getOrder().Token; err == nil && token != savedToken {
 			if err = durable.WriteFile(g.orderPath, []byte(token)); err == nil {

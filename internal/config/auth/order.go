@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"encoding/json"
 	"fmt"
 
 	"github.com/golang-jwt/jwt/v5"
@@ -44,4 +45,29 @@ func VerifyRolloutOrder(keySet []byte, clusterID, token string) (RolloutOrder, e
 	}
 	claims.Token = token
 	return claims.RolloutOrder, nil
+}
+
+// keySetWithOrder is a JWKS document. RFC 7517 has its readers ignore the additional member.
+type keySetWithOrder struct {
+	Keys  json.RawMessage `json:"keys"`
+	Order string          `json:"chunkpay_rollout_order"`
+}
+
+// AttachRolloutOrder returns the JWKS document keySet with a new token of order.
+func (i *Issuer) AttachRolloutOrder(keySet []byte, order RolloutOrder) (_ []byte, err error) {
+	var document keySetWithOrder
+	if err := json.Unmarshal(keySet, &document); err != nil {
+		return nil, err
+	}
+	if document.Order, err = i.SignRolloutOrder(order.MaxPercent, order.IssuedAtMillis); err != nil {
+		return nil, err
+	}
+	return json.MarshalIndent(document, "", "  ")
+}
+
+// FindAttachedOrder returns the unverified token that AttachRolloutOrder has added to keySet, or "".
+func FindAttachedOrder(keySet []byte) string {
+	var document keySetWithOrder
+	_ = json.Unmarshal(keySet, &document) // An invalid document has no order.
+	return document.Order
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -31,11 +32,25 @@ const MaxOrderRequestSize = 1 << 10
 type State struct {
 	Notice registry.Notice
 	Order  auth.RolloutOrder
+	// Rollouts has the last setting of each generation. A restore or an override may have lost that of Notice.
+	Rollouts map[uint64]registry.RolloutSetting
+}
+
+func getGeneration(metadataRevision uint64) uint64 { return metadataRevision >> 32 }
+
+// findRollout returns the last setting in the generation of metadataRevision, or the zero value.
+func (s State) findRollout(metadataRevision uint64) registry.RolloutSetting {
+	setting, found := s.Rollouts[getGeneration(metadataRevision)]
+	// Release 0.4 stored only the notice.
+	if !found && getGeneration(s.Notice.Rollout.MetadataRevision) == getGeneration(metadataRevision) {
+		return s.Notice.Rollout
+	}
+	return setting
 }
 
 // FindRolloutLimit returns the highest rollout that metadata of the given revision may have.
 func (s State) FindRolloutLimit(metadataRevision uint64) uint8 {
-	setting := s.Notice.Rollout
+	setting := s.findRollout(metadataRevision)
 	if s.Order.Token == "" || setting.SetAtMillis >= s.Order.IssuedAtMillis && metadataRevision >= setting.MetadataRevision {
 		return 100
 	}
@@ -80,17 +95,20 @@ func (f *file[Content]) write(content Content) error {
 type Store struct {
 	clusterID string
 
-	mutex   sync.Mutex
-	notice  file[registry.Notice]
-	order   file[auth.RolloutOrder]
-	brokers file[[]wire.BrokerAddress]
+	mutex    sync.Mutex
+	notice   file[registry.Notice]
+	order    file[auth.RolloutOrder]
+	brokers  file[[]wire.BrokerAddress]
+	rollouts file[map[uint64]registry.RolloutSetting]
+	// reportedSetAtMillis is the time of the rollout setting in the last notice that this process has received.
+	reportedSetAtMillis int64
 }
 
 // Open returns the Store of a gateway in the cluster directory.
 func Open(cluster *config.Cluster, identity config.Identity) *Store {
 	s, directory := &Store{clusterID: cluster.ID}, cluster.ResolvePath(filepath.Join("state", identity.String()))
 	s.notice.path, s.order.path = filepath.Join(directory, "notice.json"), filepath.Join(directory, "rollout-order.json")
-	s.brokers.path = filepath.Join(directory, "brokers.json")
+	s.brokers.path, s.rollouts.path = filepath.Join(directory, "brokers.json"), filepath.Join(directory, "rollout-settings.json")
 	return s
 }
 
@@ -115,21 +133,24 @@ func (s *Store) StoreBrokers(brokers []wire.BrokerAddress) error {
 func (s *Store) Read() State {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return State{s.notice.read(), s.order.read()}
+	return State{s.notice.read(), s.order.read(), s.rollouts.read()}
 }
 
 // GetPendingOrder implements registry.Listener.
 func (s *Store) GetPendingOrder() string {
-	if state := s.Read(); state.Order.IssuedAtMillis > state.Notice.Rollout.SetAtMillis {
-		return state.Order.Token
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if order := s.order.read(); order.IssuedAtMillis > s.reportedSetAtMillis {
+		return order.Token
 	}
 	return ""
 }
 
 // ReceiveNotice implements registry.Listener.
 func (s *Store) ReceiveNotice(notice registry.Notice) {
-	err := s.storeNotice(notice)
-	if notice.Order != "" {
+	err := errors.Join(s.storeRollout(notice.Rollout), s.storeNotice(notice))
+	// The admin key of the stored order may have been retired since.
+	if notice.Order != "" && notice.Order != s.Read().Order.Token {
 		if refusal := s.storeOrder(notice.Order); refusal != nil {
 			err = errors.Join(err, refusal)
 		}
@@ -137,6 +158,25 @@ func (s *Store) ReceiveNotice(notice registry.Notice) {
 	if err != nil {
 		slog.Error("cannot store a broker's notice", "error", err)
 	}
+}
+
+// storeRollout keeps setting, unless it is from a broker that is behind the others of its generation.
+func (s *Store) storeRollout(setting registry.RolloutSetting) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.reportedSetAtMillis = setting.SetAtMillis
+	state := State{Notice: s.notice.read(), Rollouts: s.rollouts.read()}
+	stored := state.findRollout(setting.MetadataRevision)
+	// An earlier time at a revision that is as high shows a rollback of the disks.
+	isRolledBack := setting.SetAtMillis < stored.SetAtMillis && setting.MetadataRevision >= stored.MetadataRevision
+	holdsEarlier := setting.SetAtMillis == stored.SetAtMillis && setting.MetadataRevision < stored.MetadataRevision
+	if setting.SetAtMillis <= stored.SetAtMillis && !isRolledBack && !holdsEarlier {
+		return nil
+	}
+	rollouts := map[uint64]registry.RolloutSetting{}
+	maps.Copy(rollouts, state.Rollouts)
+	rollouts[getGeneration(setting.MetadataRevision)] = setting
+	return s.rollouts.write(rollouts)
 }
 
 func (s *Store) storeNotice(notice registry.Notice) error {

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"reflect"
 	"slices"
 	"time"
 
@@ -11,12 +12,17 @@ import (
 // The highest revision of the metadata wins, and its upper 32 bits are the generation. But the disks to which an operator
 // returns from a restore have a lower generation for good. So a generation counts as abandoned if the node's configuration
 // allows that, and the brokers show it. Either alone would let a broker of an earlier history revert the settings.
+//
+// Within one generation, a rollback of all disks, or a second restore or override that has chosen the same generation,
+// repeats revisions. So metadata that no connected broker has yields to that of the leader after orphanTimeout.
 
 const (
 	// settingsShard stores the metadata.
 	settingsShard = 0
 	// metadataPollInterval is how soon a change of the configuration or of the leaders affects the choice.
 	metadataPollInterval = time.Second
+	// orphanTimeout exceeds the time in which a broker reads a change of the settings, or a deposed leader steps down.
+	orphanTimeout = 5 * time.Second
 )
 
 func getGeneration(metadata *wire.Metadata) uint64 { return metadata.Revision >> 32 }
@@ -44,6 +50,24 @@ func (r *Router) updateServingGenerationLocked() {
 	}
 }
 
+// findCurrentLocked returns the current metadata. It returns nil instead if, for orphanTimeout, no connected
+// broker has had it, while the leader of settingsShard has had other metadata of its generation.
+func (r *Router) findCurrentLocked() *wire.Metadata {
+	current, leader := r.metadata.Load(), r.findLeaderLocked(settingsShard)
+	isOrphaned := current != nil && leader != nil && leader.metadata != nil && getGeneration(leader.metadata) == getGeneration(current) &&
+		!slices.ContainsFunc(r.links, func(l *link) bool { return reflect.DeepEqual(l.metadata, current) })
+	switch {
+	case !isOrphaned:
+		r.orphanedSince = time.Time{}
+	case r.orphanedSince.IsZero():
+		r.orphanedSince = time.Now()
+	case time.Since(r.orphanedSince) >= orphanTimeout:
+		r.orphanedSince = time.Time{}
+		return nil
+	}
+	return current
+}
+
 // selectMetadata returns the highest revision, of the current one and the connected brokers', that is not abandoned, or nil.
 func (r *Router) selectMetadata() (selected *wire.Metadata) {
 	var restoreGeneration, overrideGeneration uint16
@@ -54,6 +78,10 @@ func (r *Router) selectMetadata() (selected *wire.Metadata) {
 	defer r.mutex.Unlock()
 	r.updateServingGenerationLocked()
 	candidates := []*wire.Metadata{r.metadata.Load()}
+	if r.options.getGenerations != nil {
+		// Only a gateway outlasts the brokers' histories, and only it polls.
+		candidates[0] = r.findCurrentLocked()
+	}
 	for _, l := range r.links {
 		candidates = append(candidates, l.metadata)
 	}

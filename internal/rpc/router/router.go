@@ -99,8 +99,10 @@ type Router struct {
 
 	mutex  sync.Mutex
 	closed bool
-	links  []*link
-	shards []shardState
+	// orphanedSince belongs to findCurrentLocked.
+	orphanedSince time.Time
+	links         []*link
+	shards        []shardState
 	// Invariant: queuedBytes is the size of all batches that are open, held or in flight.
 	queuedBytes int
 	lastBatchID uint32

@@ -1,0 +1,20 @@
+# K193: a restore lifted the kill switch, and an abandoned one hid it
+
+A review by a model predicted that a restore which loses `--rollout 0` enables peers again, although the gateways have the order. A tester, which is a model, showed the reverse: after an abandoned restore, gateways kept
+an order that `settings` did not show.
+
+## Cause
+
+A gateway stored the latest setting of the rollout that it had ever heard of, with its revision, and lifted the order for all higher revisions. A restore has higher revisions without that setting, and the disks before an abandoned
+restore have only lower ones. In both cases the gateway did not pass the order to the brokers, because it counted as lifted.
+
+## Fix
+
+A gateway stores the last setting of each generation, and only that of its metadata's generation lifts the order. It passes the order on whenever the last notice from a broker has an earlier setting. The ledger then stores it, and `settings` shows it.
+To add the setting's time to the metadata would have been simpler, but gateways of release 0.4 refuse a longer packet.
+
+The cost is that after a restore or an override, a gateway applies its last order until the first notice, for up to half a second. That shows only if the admin API has raised the rollout since.
+
+## Tests
+
+`TestOrderIsLiftedOnlyInAHistoryThatHasALaterSetting`, and `TestKillSwitchOutlastsARestoreThatLosesIt` with real processes. The tester's script passes.
