@@ -7,7 +7,7 @@ A review by a model listed both, and a tester, which is a model, showed them on 
 Entries hold no names, so that an erasure can remove them. Only the periodic summary fetched the file of names, every 5 to 60 s, and a stop did not. After a planned restore the export
 of a bill credit therefore had `id:…` for the account.
 
-`backup --follow` now fetches and summarizes once more when it stops, and a planned restore stops it before the brokers. It gives up after 2 s if no broker answers. The shortest interval
+`backup --follow` now fetches and summarizes once more when it stops, and a planned restore stops it before the brokers. It gives up after 10 s if no leader answers ([K198](K198-planned-restore-after-a-hung-leader.md)). The shortest interval
 between summaries is 2 s in place of 5, which narrows the loss in an unplanned restore. The cost is a stop that takes up to a minute under load.
 `TestStoppedBackupHasTheLatestNames` shows it, and the tester's script passes.
 

@@ -351,3 +351,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K192: a rollback or a repeated generation left gateways on stale settings](K192-stale-settings-within-a-generation.md)
 - [K193: a restore lifted the kill switch, and an abandoned one hid it](K193-kill-switch-across-a-restore.md)
 - [K194: `up` started a second copy of a production broker](K194-up-in-the-production-directory.md)
+- [K198: a planned restore lost writes after a leader had hung](K198-planned-restore-after-a-hung-leader.md)
+- [K199: one `--rollout` from a fast clock disabled the kill switch](K199-fast-clock-disables-the-kill-switch.md)
+- [K200: an erasure missed the notes of an abandoned restore](K200-erasure-misses-an-abandoned-restore.md)
+- [K201: `reconcile` reported a deposit as repeated after an override](K201-reconcile-after-an-override.md)

@@ -791,7 +791,7 @@ components:
         public_keys: {type: array, items: {$ref: '#/components/schemas/PublicKey'}, maxItems: 16}
         rollout_percent: {type: integer, format: int64}
         rollout_limit: {type: integer, format: int64, description: Present while a signed order holds the rollout below rollout_percent. A change ignores it.}
-        rollout_set_at_ms: {type: integer, format: int64, description: 'Signed rollout orders up to this Unix time are lifted. It never falls, and a change of rollout_percent raises it.'}
+        rollout_set_at_ms: {type: integer, format: int64, description: 'Signed rollout orders up to this Unix time are lifted. It never falls, is at most 100 years ahead, and a change of rollout_percent raises it.'}
         gateways: {type: array, items: {type: string}}
         brokers: {type: array, items: {$ref: '#/components/schemas/BrokerAddress'}}
         spend_window_s: {type: integer, format: int64, description: 'At least 300. If omitted, it stays unchanged, like the next two.'}

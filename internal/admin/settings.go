@@ -135,3 +135,6 @@ func (s *Settings) SetGatewayListed(address string, listed bool) {
 		s.Gateways = append(s.Gateways, address)
 	}
 }
+
+// MaxRolloutTimeLead is how far Settings.RolloutSetAtMillis may be ahead of the brokers' time, so that an order can always follow it.
+const MaxRolloutTimeLead = 100 * 365 * 24 * time.Hour

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -134,4 +136,21 @@ func TestOverrideThroughTheAPIChoosesAnUnusedGeneration(t *testing.T) {
 		violation = fmt.Errorf("both overrides start generation %d", lostGeneration)
 	}
 	testutil.ExpectBug(t, "K8", violation)
+}
+
+func TestReconcileAcceptsTheRepeatOfADepositThatAnOverrideLost(t *testing.T) {
+	t.Parallel()
+	h := startOneShard(t)
+	first, second, third := cluster.Broker(1), cluster.Broker(2), cluster.Broker(3)
+	path := filepath.Join(t.TempDir(), "deposits.csv")
+	testutil.RequireNoError(t, os.WriteFile(path, []byte("account,amount,class,reference\nalice,1000,cash,card-1\n"), 0o600))
+	h.requireBalancedAudit()
+	testutil.RequireNoError(t, h.Kill(first))
+	h.requireOutput("deposit --csv "+path, true, "Applied 1 deposits")
+	h.requireOutput("backup", true, "Archived")
+	testutil.RequireNoError(t, errors.Join(h.Kill(second), h.Kill(third), h.Restart(first)))
+	h.overrideShards(first)
+	h.requireOutput("deposit --csv "+path, true, "Applied 1 deposits")
+	h.requireOutput("backup", true, "Archived")
+	h.requireOutput("reconcile "+path, true, "1 deposits match the files")
 }

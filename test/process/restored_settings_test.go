@@ -219,3 +219,23 @@ func TestKillSwitchOutlastsARotationDuringTheOutage(t *testing.T) {
 	h.changePrice(late, 120)
 	testutil.RequireEqual(t, "rollout after the order is lifted", late.Metadata().RolloutPercent, 100)
 }
+
+func TestKillSwitchFollowsASettingFromAFastClock(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t)
+	setTime := func(millis int64) error {
+		_, err := h.admin.UpdateSettings(h.ctx, func(settings *admin.Settings) { settings.RolloutSetAtMillis = millis })
+		return err
+	}
+	requireCode(t, setTime(time.Now().UnixMicro()), protocol.CodeInvalidArgument)
+	future := time.Now().AddDate(10, 0, 0).UnixMilli()
+	testutil.RequireNoError(t, setTime(future))
+	states := []*hoststate.Store{hoststate.Open(h.Config, cluster.Gateway(1)), hoststate.Open(h.Config, cluster.Gateway(2))}
+	for _, state := range states {
+		h.waitUntil("the gateway has the setting", func() bool { return state.Read().Notice.Rollout.SetAtMillis == future })
+	}
+	h.applyToBrokers(h.Kill)
+	h.requireOutput("settings --rollout 0", true, "A signed order limits the rollout to 0%")
+	state := states[0].Read()
+	testutil.RequireEqual(t, "limit of the gateway", state.FindRolloutLimit(state.Notice.Rollout.MetadataRevision), 0)
+}

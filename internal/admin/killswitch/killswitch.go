@@ -14,6 +14,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/rpc/registry"
@@ -23,7 +24,8 @@ const (
 	hostTimeout     = 2 * time.Second
 	statusTimeout   = 6 * time.Second
 	maxResponseSize = 64 << 10
-	maxClockLead    = 48 * time.Hour
+	// maxClockLead covers every wrong date that an operator's machine may have had. The times only order the commands.
+	maxClockLead = 2 * admin.MaxRolloutTimeLead
 )
 
 // Outcome says which gateways have stored an order.

@@ -55,6 +55,9 @@ type expectedDeposit struct {
 	amount    int64
 	class     payword.Class
 	isMatched bool
+	// shard and entryCount locate the matched event.
+	shard      uint16
+	entryCount uint64
 }
 
 // Reconciler holds the deposits of the billing files.
@@ -81,7 +84,12 @@ func (r *Reconciler) AddDeposit(deposit admin.Deposit) {
 // damage and times without history, and then returns them as an error.
 func (r *Reconciler) CheckArchive(ctx context.Context, stored *archive.Archive, since time.Time, report func(Finding)) (summary Summary, err error) {
 	for _, shard := range stored.ListReports() {
+		var lastEntryCount uint64
 		end, damage := stored.ReplayWholeShard(ctx, shard.Shard, func(event *archive.Event) {
+			if event.Kind == archive.EventGap && event.EntryCount < lastEntryCount {
+				summary.MatchedCount -= r.discardMatches(event.Shard, event.EntryCount)
+			}
+			lastEntryCount = event.EntryCount
 			err = errors.Join(err, checkHistoryGaps(event, since))
 			eventTime := time.UnixMilli(event.TimeMillis).UTC()
 			if !slices.Contains(adminEventKinds, event.Kind) || eventTime.Before(since) {
@@ -90,7 +98,7 @@ func (r *Reconciler) CheckArchive(ctx context.Context, stored *archive.Archive, 
 			if summary.Earliest.IsZero() || eventTime.Before(summary.Earliest) {
 				summary.Earliest = eventTime
 			}
-			if cause := r.classifyEvent(&event.Event); cause == "" {
+			if cause := r.classifyEvent(event); cause == "" {
 				summary.MatchedCount++
 			} else {
 				summary.FindingCount++
@@ -122,9 +130,20 @@ var adminEventKinds = []ledger.EventKind{
 	ledger.EventDebtIncurred, ledger.EventAllowanceLowered, ledger.EventInvoicePaid, ledger.EventErased,
 }
 
+// discardMatches forgets the matches of shard after entryCount, which an override or a restore has lost, and returns their number.
+func (r *Reconciler) discardMatches(shard uint16, entryCount uint64) (count int) {
+	for reference, expected := range r.deposits {
+		if expected.isMatched && expected.shard == shard && expected.entryCount > entryCount {
+			expected.isMatched, count = false, count+1
+			r.deposits[reference] = expected
+		}
+	}
+	return count
+}
+
 // classifyEvent returns "" if event is the first of a deposit of the files.
-func (r *Reconciler) classifyEvent(event *ledger.Event) Cause {
-	if expected, found := r.deposits[event.Reference]; found && event.Kind == ledger.EventDeposited {
+func (r *Reconciler) classifyEvent(event *archive.Event) Cause {
+	if expected, found := r.deposits[event.Event.Reference]; found && event.Kind == ledger.EventDeposited {
 		hasAmount := event.Amount == expected.amount
 		if event.Class == payword.Allowance {
 			// The amount of an allowance is a level, so its deposit may credit less. History from before op.Version4 lacks the level.
@@ -136,8 +155,8 @@ func (r *Reconciler) classifyEvent(event *ledger.Event) Cause {
 		case expected.isMatched:
 			return Repeated
 		}
-		expected.isMatched = true
-		r.deposits[event.Reference] = expected
+		expected.isMatched, expected.shard, expected.entryCount = true, event.Shard, event.EntryCount
+		r.deposits[event.Event.Reference] = expected
 		return ""
 	}
 	if event.Operator == "" {

@@ -27,17 +27,21 @@ func TestMissingHistoryFailsUnlessItPrecedesSince(t *testing.T) {
 func TestRowOfAFileExplainsOneDeposit(t *testing.T) {
 	r := New([]byte("key"))
 	r.AddDeposit(admin.Deposit{Account: "alice", Amount: 5, Class: payword.Cash, Reference: "invoice"})
-	event := &ledger.Event{Kind: ledger.EventDeposited, Account: r.deriveAccountID("alice"), Amount: 5, Class: payword.Cash, Reference: op.HashReference("invoice")}
+	event := &archive.Event{Shard: 1, EntryCount: 7, Event: ledger.Event{Kind: ledger.EventDeposited, Account: r.deriveAccountID("alice"), Amount: 5, Class: payword.Cash, Reference: op.HashReference("invoice")}}
 	testutil.RequireEqual(t, "cause of the first event", r.classifyEvent(event), "")
 	testutil.RequireEqual(t, "cause of the second event", r.classifyEvent(event), Repeated)
+	testutil.RequireEqual(t, "matches that other losses discard", r.discardMatches(0, 0)+r.discardMatches(1, 7), 0)
+	testutil.RequireEqual(t, "cause after those losses", r.classifyEvent(event), Repeated)
+	testutil.RequireEqual(t, "matches that its own loss discards", r.discardMatches(1, 6), 1)
+	testutil.RequireEqual(t, "cause after that loss", r.classifyEvent(event), "")
 }
 
 func TestTopUpMustHaveTheLevelOfItsRow(t *testing.T) {
 	for event, expected := range map[[2]int64]Cause{{100, 40}: "", {100, 0}: "", {200, 100}: DiffersFromFile, {50, 50}: DiffersFromFile, {0, 40}: "", {0, 101}: DiffersFromFile} {
 		r := New([]byte("key"))
 		r.AddDeposit(admin.Deposit{Account: "alice", Amount: 100, Class: payword.Allowance, Reference: "march"})
-		testutil.RequireEqual(t, fmt.Sprint("cause for the level and amount ", event), r.classifyEvent(&ledger.Event{
+		testutil.RequireEqual(t, fmt.Sprint("cause for the level and amount ", event), r.classifyEvent(&archive.Event{Event: ledger.Event{
 			Kind: ledger.EventDeposited, Account: r.deriveAccountID("alice"), Class: payword.Allowance, Reference: op.HashReference("march"), Level: event[0], Amount: event[1],
-		}), expected)
+		}}), expected)
 	}
 }

@@ -61,6 +61,9 @@ func (s *Store) buildNextSettings(current *Active, settings *admin.Settings, ord
 	if settings.Revision != current.Revision+1 {
 		return nil, protocol.Errorf(protocol.CodeConflict, "settings are at revision %d, not %d", current.Revision, settings.Revision-1)
 	}
+	if limit := s.Clock.Now().Add(admin.MaxRolloutTimeLead).UnixMilli(); settings.RolloutSetAtMillis > max(limit, current.RolloutSetAtMillis+1) {
+		return nil, protocol.Errorf(protocol.CodeInvalidArgument, "rollout_set_at_ms is %d, expected at most %d", settings.RolloutSetAtMillis, limit)
+	}
 	if settings.RolloutPercent != current.RolloutPercent && settings.RolloutSetAtMillis == current.RolloutSetAtMillis {
 		settings.RolloutSetAtMillis = max(s.Clock.Now().UnixMilli(), current.RolloutSetAtMillis+1, order.IssuedAtMillis, current.Order.IssuedAtMillis)
 	}

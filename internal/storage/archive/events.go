@@ -36,6 +36,9 @@ type Event struct {
 	Reason          string           `json:"reason,omitempty"`
 	// HistoryGaps lists the times within an EventGap for which no events follow.
 	HistoryGaps []history.Gap `json:"history_gaps,omitempty"`
+	// EntryCount is that of the event's entry, also within a gap. For an EventGap, it is that of the last entry which the
+	// history after the gap shares with the one before. The events of later entries have been discarded.
+	EntryCount uint64 `json:"-"`
 }
 
 // eventReader adds the notes to the events of a replay.
@@ -88,7 +91,7 @@ func (a *Archive) replayEvents(ctx context.Context, shard uint16, r *eventReader
 	r.replayer = s.newReplayer(func(file snapshotFile) bool { return !file.getCursor().isAfter(r.after.Cursor) })
 	r.recorder.SetObserver(func(event *ledger.Event) {
 		if r.cursor.isAfter(r.after.Cursor) {
-			r.entryEvents = append(r.entryEvents, Event{Shard: shard, Event: *event})
+			r.entryEvents = append(r.entryEvents, Event{Shard: shard, Event: *event, EntryCount: r.cursor.EntryCount})
 		}
 	})
 	r.afterEntry, r.onGap = r.emitEntry, r.emitGap
@@ -213,7 +216,7 @@ func (r *eventReader) emitGap(before, after *ledger.Snapshot) {
 		endCount = min(endCount, countSharedEntries(closed, recent))
 	}
 	segments := history.Merge(listed, append(slices.Clip(closed), open))
-	event := Event{Shard: r.archive.id, Cursor: r.getEventCursor(), Event: ledger.Event{Kind: EventGap, TimeMillis: after.Time().UnixMilli()}}
+	event := Event{Shard: r.archive.id, Cursor: r.getEventCursor(), Event: ledger.Event{Kind: EventGap, TimeMillis: after.Time().UnixMilli()}, EntryCount: startCount}
 	for index, segment := range segments {
 		gap, found := history.FindGapBefore(segments, index)
 		if found && segment.Start.EntryCount > startCount && (index == 0 || segments[index-1].End.EntryCount < endCount) {
@@ -221,9 +224,12 @@ func (r *eventReader) emitGap(before, after *ledger.Snapshot) {
 		}
 	}
 	r.observe(&event)
+	precedesFork := r.archive.getCatalog().Indexed.Timeline > r.cursor.Timeline && r.archive.findFork(r.cursor.Timeline) != 0
 	for _, segment := range segments {
 		if segment == open {
 			r.emitItems(openRecords, startCount, startMillis)
+		} else if precedesFork && !slices.Contains(listed, segment) && !r.archive.store.HasFile(segment) {
+			continue // The fork has discarded it, and the backup has deleted its file.
 		} else if (findLastItemEntry(segment) > startCount || segment.EndMillis > startMillis) && segment.Start.EntryCount < endCount {
 			r.emitItems(r.readRecords(segment), startCount, startMillis)
 		}
@@ -260,23 +266,19 @@ func findLastItemEntry(segment history.Segment) uint64 {
 
 // emitItems emits the items of the entries after startCount or startMillis, up to the cursor.
 func (r *eventReader) emitItems(records []history.Record, startCount uint64, startMillis int64) {
-	type countedEvent struct {
-		entryCount uint64
-		Event
-	}
-	var events []countedEvent
+	var events []Event
 	for _, record := range records {
 		for _, item := range record.Items {
 			if (item.EntryCount > startCount || item.TimeMillis > startMillis) && item.EntryCount <= r.cursor.EntryCount {
-				event := Event{Shard: r.archive.id, Cursor: r.getEventCursor(), Event: item.BuildEvent(record.Account)}
+				event := Event{Shard: r.archive.id, Cursor: r.getEventCursor(), Event: item.BuildEvent(record.Account), EntryCount: item.EntryCount}
 				note, _ := r.findNote(noteKey{item.EntryCount, record.Account, item.Reference})
 				event.setNote(note)
-				events = append(events, countedEvent{item.EntryCount, event})
+				events = append(events, event)
 			}
 		}
 	}
-	slices.SortStableFunc(events, func(a, b countedEvent) int { return cmp.Compare(a.entryCount, b.entryCount) })
+	slices.SortStableFunc(events, func(a, b Event) int { return cmp.Compare(a.EntryCount, b.EntryCount) })
 	for index := range events {
-		r.observe(&events[index].Event)
+		r.observe(&events[index])
 	}
 }

@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,8 +18,8 @@ const (
 	fetchInterval = time.Second
 	// Follow updates the history at most a tenth of the time, within these intervals.
 	minSummaryInterval, maxSummaryInterval = 2 * time.Second, time.Minute
-	// finalFetchTimeout is how long a stop waits for brokers that may have stopped too.
-	finalFetchTimeout = 2 * time.Second
+	// stopTimeout limits the last update, and is below the 90 s for which systemd waits.
+	stopTimeout = 80 * time.Second
 )
 
 // IsClusterFailure reports whether err is a state of the cluster that [Writer.Follow] outlasts.
@@ -27,7 +28,7 @@ func IsClusterFailure(err error) bool {
 }
 
 // Follow keeps the archive current until ctx ends, and then updates it once more. It logs failures
-// and retries, but returns the error if the brokers refuse its token, which no retry changes.
+// and retries, but returns the error if the brokers refuse its token, which no retry changes, or if the last update fails.
 func (w *Writer) Follow(ctx context.Context, source Source) error {
 	tasks, following := errgroup.WithContext(ctx)
 	repeatTask := func(findDelay func(lastDuration time.Duration) time.Duration, task func() error) {
@@ -63,19 +64,18 @@ func (w *Writer) Follow(ctx context.Context, source Source) error {
 		return err
 	}
 	if err := w.finishFollowing(context.WithoutCancel(ctx), source); err != nil {
-		w.Logger.Warn("archive may lack the latest writes and account names", "error", err)
+		return fmt.Errorf("the last update has failed, so the archive may lack the latest writes and account names: %w", err)
 	}
 	return nil
 }
 
 // finishFollowing archives the last entries and the names, which only Summarize fetches.
 func (w *Writer) finishFollowing(ctx context.Context, source Source) error {
-	fetching, cancelFetch := context.WithTimeout(ctx, finalFetchTimeout)
-	defer cancelFetch()
-	if err := w.Fetch(fetching, source); err != nil {
+	ctx, cancel := context.WithTimeout(ctx, stopTimeout)
+	defer cancel()
+	// Fetch outlasts a hung broker and an election, and gives up after fetchRetryTimeout without a leader.
+	if err := w.Fetch(ctx, source); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, maxSummaryInterval)
-	defer cancel()
 	return w.Summarize(ctx, source)
 }

@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
@@ -144,4 +145,59 @@ func TestEventsHaveTheDepositsAfterAnAcceptedRollback(t *testing.T) {
 	if counts := c.countEventsByAmount(directory); counts[1] != 1 || counts[10] != 5 {
 		t.Errorf("the events have the counts %v by amount, expected 1 of the first deposit and 5 of those after the rollback", counts)
 	}
+}
+
+// slowSource answers as late as a cluster whose first two brokers hang.
+type slowSource struct{ *testCluster }
+
+func (s slowSource) ReadEntries(ctx context.Context, shard uint16, after ledger.Position) ([]byte, *ledger.Position, error) {
+	if err := sleep.For(ctx, 4*time.Second); err != nil {
+		return nil, nil, err
+	}
+	return s.testCluster.ReadEntries(ctx, shard, after)
+}
+
+func TestStoppedBackupHasEveryWriteOrFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, directory := newTestCluster(t, 1), t.TempDir()
+		c.upgradeShards()
+		c.backUp(directory)
+		c.writeTexts(testPayer, "last")
+		expected := c.getBalance(testPayer)
+		stopped, stop := context.WithCancel(t.Context())
+		stop()
+		c.updateArchive(copyArchive(t, directory), func(writer *Writer) {
+			if err := writer.Follow(stopped, partialSource{c}); !IsClusterFailure(err) {
+				t.Errorf("Follow returned %v, expected the failure of one shard", err)
+			}
+		})
+		c.updateArchive(directory, func(writer *Writer) { testutil.RequireNoError(t, writer.Follow(stopped, slowSource{c})) })
+		c.restore(directory, RestoreOptions{})
+		testutil.RequireEqual(t, "restored balance", c.getBalance(testPayer), expected)
+	})
+}
+
+func TestErasureReachesTheNotesOfAnAbandonedRestore(t *testing.T) {
+	c, directory := newTestCluster(t, 1), t.TempDir()
+	c.upgradeToLatest()
+	c.runSteps(10)
+	c.backUp(directory)
+	abandonRestore := c.restoreTentatively(directory)
+	c.runSteps(100)
+	// The pause closes a segment with the first text. The second stays among the recent notes.
+	c.writeTexts(testPayer, "private")
+	c.now = c.now.Add(time.Minute)
+	c.runSteps(10)
+	c.backUp(directory)
+	c.writeTexts(testPayer, "private")
+	c.updateArchive(directory, func(writer *Writer) { testutil.RequireNoError(t, writer.Fetch(t.Context(), c)) })
+	abandonRestore()
+	c.now = c.now.Add(time.Minute)
+	c.eraseAccount(testPayer)
+	c.backUp(directory)
+	if paths := findText(directory, "private"); len(paths) > 0 {
+		t.Errorf("%v still hold the erased text", paths)
+	}
+	testutil.RequireNoError(t, tryAudit(t, directory))
+	testutil.Must(c.listEvents(directory, EventCursor{}))
 }

@@ -184,3 +184,21 @@ func (s *shardArchive) deriveFile(closed *history.ClosedSegment) (awaitsNotes bo
 	notes.fillNotes(records)
 	return closed.HasReferences(), s.store.Write(closed.Segment, records, closed.Erasures)
 }
+
+// deleteDiscardedNotes deletes the files that are ahead of the replay by their position, and behind it by their time. They
+// belong to an abandoned restore or a rollback. An erasure covers the entry counts up to its own, and so would miss them.
+func (i *indexer) deleteDiscardedNotes() (err error) {
+	s, open := i.archive, i.recorder.GetCatalog().Open
+	listed := s.getCatalog().listSegments()
+	s.fetchMutex.Lock()
+	defer s.fetchMutex.Unlock()
+	for _, store := range []history.Store{s.store, s.recentNotes} {
+		for _, segment := range store.ListSegments() {
+			if isOtherHistory := segment.End.EntryCount > open.End.EntryCount || segment.End.Generation > open.End.Generation; isOtherHistory &&
+				segment.EndMillis < open.EndMillis && !slices.Contains(listed, segment) {
+				err = errors.Join(err, os.Remove(store.GetPath(segment)))
+			}
+		}
+	}
+	return err
+}

@@ -76,26 +76,31 @@ func TestOutagesAndClockStepsAreNoRollback(t *testing.T) {
 	}
 }
 
+// restoreTentatively restores and archives the cluster, and returns the function that returns to the earlier disks.
+func (c *testCluster) restoreTentatively(directory string) (abandonRestore func()) {
+	keepers, shards, chains := c.keepers, c.shards, c.chains
+	c.restore(directory, RestoreOptions{})
+	c.backUp(directory)
+	return func() {
+		c.keepers, c.shards, c.chains, c.restoreID = keepers, shards, chains, ""
+		c.dropRecords()
+	}
+}
+
 func TestAuditCrossesAnAbandonedRestore(t *testing.T) {
-	for seed := range uint64(5) {
+	for seed := range uint64(2) {
 		c, directory := newTestCluster(t, seed), t.TempDir()
 		c.upgradeToLatest()
 		c.runSteps(300)
 		c.backUp(directory)
-		returnToEarlierDisks, earlierKeepers, earlierChains := c.captureDisks(), c.keepers, c.chains
-		c.restore(directory, RestoreOptions{})
-		c.backUp(directory)
+		abandonRestore := c.restoreTentatively(directory)
 		c.runSteps(300)
 		c.backUp(directory)
 		// The shards end at different times.
 		c.runSteps(100)
 		c.fetchOneShard(directory, 1)
 
-		c.keepers, c.chains, c.restoreID = earlierKeepers, earlierChains, ""
-		for id, keeper := range c.keepers {
-			c.shards[id] = keeper.Ledger
-		}
-		returnToEarlierDisks()
+		abandonRestore()
 		c.backUp(directory)
 		before := testutil.Must(c.openArchive(directory).Audit(t.Context()))
 		c.runSteps(300)

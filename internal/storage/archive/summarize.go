@@ -41,6 +41,8 @@ type indexer struct {
 	needsRepair bool
 	// erasureCount is the number of erasures that all files of the history reflect.
 	erasureCount uint64
+	// cleanedTimeline is that of the last call of deleteDiscardedNotes.
+	cleanedTimeline uint64
 	// snapshotDistance is the replayedSize at which the next snapshot is due.
 	snapshotDistance int64
 	// spillErrors holds, by index, the spills that the archive lacks.
@@ -261,6 +263,13 @@ func (i *indexer) updateHistory(ctx context.Context, source Source) error {
 func (i *indexer) applyErasures() error {
 	store, erasures := i.archive.store, i.recorder.GetCatalog().Erasures
 	segments := i.archive.getCatalog().listSegments()
+	// An account that only the discarded history had cannot be erased, so a new timeline suffices.
+	if i.state.Status().ErasureCount != i.erasureCount || i.cursor.Timeline != i.cleanedTimeline {
+		if err := i.deleteDiscardedNotes(); err != nil {
+			return err
+		}
+		i.cleanedTimeline = i.cursor.Timeline
+	}
 	if i.state.Status().ErasureCount != i.erasureCount {
 		segments = append(segments, slices.DeleteFunc(store.ListSegments(), func(segment history.Segment) bool { return slices.Contains(segments, segment) })...)
 	}
