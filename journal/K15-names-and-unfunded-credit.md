@@ -21,4 +21,8 @@ If the payee's shard keeps a redemption and the payer's shard loses the chain's 
 | Debit the payer again | The entry of a redemption does not name the payer, and the deposit that funded the chain may be lost too. A payer is never debited more than its funded balance |
 | Let the platform pay | This is what `restore` does: it takes `unfunded_credit` from the fees, and prints the sum |
 
+A second review by a model checked this. To name the payer in each redemption would cover the testers' case, in which the deposit survives, but not the general one: if the deposit is lost with the open, no debit is funded,
+so either acknowledged credit is reversed or the accounts hold more than the surviving deposits. It would also put the payer into terms that released viewers verify and every payee sees. An override cannot even take the sum from the fees,
+because it reconciles nothing while the other shards serve. Its audit reports the sum as `unfunded_credit`.
+
 The writes are gone from every disk and from the archive, which is outside the fault model. The two scripts that expect no such credit still fail, and `TestRestoreLeavesNoCreditWithoutAPayer` is marked as an expected failure.

@@ -355,3 +355,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K199: one `--rollout` from a fast clock disabled the kill switch](K199-fast-clock-disables-the-kill-switch.md)
 - [K200: an erasure missed the notes of an abandoned restore](K200-erasure-misses-an-abandoned-restore.md)
 - [K201: `reconcile` reported a deposit as repeated after an override](K201-reconcile-after-an-override.md)
+- [K210: `events` accepted a cursor beyond the end of the archive](K210-cursor-beyond-the-archive.md)

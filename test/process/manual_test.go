@@ -210,4 +210,7 @@ func TestProceduresOfTheManual(t *testing.T) {
 
 	p.runUnderPayments(p.replaceLeakedKey)
 	p.requireAcknowledgedBalances()
+
+	p.restoreUnderPayments(steps)
+	p.requireAcknowledgedBalances()
 }

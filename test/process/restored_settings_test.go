@@ -40,35 +40,44 @@ func (h *harness) changePrice(connected *router.Router, newPrice uint32) {
 	h.waitForMetadata(connected, fmt.Sprint("price ", newPrice), func(metadata *wire.Metadata) bool { return metadata.Parameters.Price == newPrice })
 }
 
+// restoreTwiceFromCopies restores twice after the paths of the cluster directory have been set back. A gateway's router,
+// a backup and a cursor survive the first restore. TestDiskFromBeforeARestoreIsRefused has the surviving disk.
+func restoreTwiceFromCopies(t *testing.T, expectedGeneration uint16, paths ...string) {
+	h := startOneShard(t)
+	surviving, copies, survivingDirectory := h.connectRouter(), t.TempDir(), t.TempDir()
+	h.requireOutput("backup", true, "Archived")
+	copyPaths(t, copies, os.DirFS(h.Config.Directory), paths...)
+	h.restoreFromArchive()
+	for _, newPrice := range []uint32{110, 120, 130} {
+		h.changePrice(surviving, newPrice)
+	}
+	h.createAccount(payword.Cash, 1111)
+	h.requireOutput("backup", true, "Archived")
+	cursor := h.readLastCursor()
+	copyPaths(t, survivingDirectory, os.DirFS(h.Config.Directory), "archive")
+
+	copyPaths(t, h.Config.Directory, os.DirFS(copies), paths...)
+	h.restoreFromArchive()
+	testutil.RequireEqual(t, "generation of the second restore", h.Config.Restore.Generation, expectedGeneration)
+	h.changePrice(surviving, 150)
+	h.createAccount(payword.Cash, 4242)
+	h.requireOutput("backup", true, "Archived")
+	h.requireOutput("events --shard 0 --after "+cursor, false, "a restore has discarded its entry")
+
+	survivingArchive := " --archive " + filepath.Join(survivingDirectory, "archive")
+	h.requireOutput("backup"+survivingArchive, true, "Archived")
+	h.requireOutput("events --shard 0 --after "+cursor+survivingArchive, true, `"amount":4242`)
+	h.requireOutput("audit --offline"+survivingArchive, true, "Balanced")
+}
+
 func TestGatewayFollowsTwoRestoresFromOneCopy(t *testing.T) {
 	t.Parallel()
-	h := startCluster(t)
-	surviving, archiveCopy := h.connectRouter(), t.TempDir()
-	h.requireOutput("backup", true, "Archived")
-	copyPaths(t, archiveCopy, os.DirFS(h.Config.Directory), "archive")
-	for _, prices := range [][]uint32{{110, 120, 130}, {150}} {
-		copyPaths(t, h.Config.Directory, os.DirFS(archiveCopy), "archive")
-		h.restoreFromArchive()
-		for _, newPrice := range prices {
-			h.changePrice(surviving, newPrice)
-		}
-	}
+	restoreTwiceFromCopies(t, 2, "archive")
 }
 
 func TestGatewayFollowsTwoRestoresOfOneGeneration(t *testing.T) {
 	t.Parallel()
-	h := startCluster(t)
-	surviving, copies := h.connectRouter(), t.TempDir()
-	h.requireOutput("backup", true, "Archived")
-	copyPaths(t, copies, os.DirFS(h.Config.Directory), "archive", config.FileName)
-	for _, prices := range [][]uint32{{110, 120, 130}, {150}} {
-		copyPaths(t, h.Config.Directory, os.DirFS(copies), "archive", config.FileName)
-		h.restoreFromArchive()
-		testutil.RequireEqual(t, "generation", h.Config.Restore.Generation, 1)
-		for _, newPrice := range prices {
-			h.changePrice(surviving, newPrice)
-		}
-	}
+	restoreTwiceFromCopies(t, 1, "archive", config.FileName)
 }
 
 func TestKillSwitchOutlastsARestoreThatLosesIt(t *testing.T) {

@@ -83,6 +83,11 @@ func (a *Archive) replayEvents(ctx context.Context, shard uint16, r *eventReader
 	if err := s.checkCursor(r.after.Cursor); err != nil {
 		return end, errors.Join(s.inventoryErr, err)
 	}
+	// A cursor with a hash is from an archived entry, so this archive would have to have it.
+	if last, _ := s.findEnd(); r.after.Hash != 0 && r.after.isAfter(last) {
+		return end, errors.Join(s.inventoryErr, fmt.Errorf("the archive ends at the cursor %d-%d, before the given one; "+
+			"the archive is an older copy, or the cursor is from another one and a restore has discarded its entry", last.Timeline, last.EntryCount))
+	}
 	// A running backup deletes recent notes after it has replaced the open ones, and that after it has listed a closed segment.
 	s.addRecentNotes(&r.recentNotes, history.Segment{End: ledger.Position{EntryCount: math.MaxUint64}})
 	var notesErr error

@@ -98,6 +98,19 @@ func TestCursorOfADiscardedHistoryIsRefused(t *testing.T) {
 	}
 }
 
+func TestCursorBeyondTheArchiveIsRefused(t *testing.T) {
+	c, directory := newTestCluster(t, 1), t.TempDir()
+	c.runSteps(50)
+	c.backUp(directory)
+	older := copyArchive(t, directory)
+	c.runSteps(100)
+	c.backUp(directory)
+	events := testutil.Must(c.listEvents(directory, EventCursor{}))
+	if _, err := c.listEvents(older, events[len(events)-1].Cursor); err == nil {
+		t.Error("an archive that ends before the cursor reports no error")
+	}
+}
+
 func TestEventsWaitForTheirReferences(t *testing.T) {
 	for name, interrupt := range map[string]func(*testCluster){
 		"the feed has the entries": func(*testCluster) {},

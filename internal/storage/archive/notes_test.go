@@ -1,6 +1,10 @@
 package archive
 
 import (
+	"errors"
+	"math/rand/v2"
+	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -56,5 +60,36 @@ func TestRestoreKeepsTheTextOfEveryWriteBeforeItsCutoff(t *testing.T) {
 			testutil.RequireEqual(t, "reference count", referenceCount, testCase.expectedReferenceCount)
 			testutil.RequireEqual(t, "cutoff is the last entry", restored.LostAfter.Equal(c.now), !testCase.dropsRecords)
 		})
+	}
+}
+
+// TestDamageIsNeverSilent has the other kinds of file.
+func TestDamagedSpillsAndRecentNotesAreNeverSilent(t *testing.T) {
+	c, directory, random := newTestCluster(t, 1), t.TempDir(), rand.New(rand.NewPCG(1, 1))
+	c.upgradeShards()
+	c.fillSpill("in a gap")
+	c.dropRecords()
+	c.backUp(directory)
+	c.now = c.now.Add(time.Minute)
+	c.writeTexts(testPayer, "recent")
+	c.runSteps(50)
+	c.updateArchive(directory, func(writer *Writer) { testutil.RequireNoError(t, writer.Fetch(t.Context(), c)) })
+	for _, kind := range []string{"flip", "flip in header", "truncate", "remove"} {
+		for _, pattern := range []string{"references/*", "recent-notes/*"} {
+			copied := copyArchive(t, directory)
+			path := listFiles(t, copied, pattern)[0]
+			testutil.RequireNoError(t, damageFunctions[kind](random, path, testutil.Must(os.ReadFile(path))))
+			c.updateArchive(copied, func(writer *Writer) {
+				restored, err := writer.Restore(t.Context(), RestoreOptions{})
+				isReported := errors.Is(err, ErrDamaged) && strings.Contains(err.Error(), path)
+				if pattern == "recent-notes/*" {
+					// The entries are intact, so the loss is that of the text, which the cutoff states.
+					isReported = err == nil && restored.LostAfter.Before(c.now) && restored.Time.Equal(c.now)
+				}
+				if !isReported {
+					t.Errorf("after %q of %s, the restore returned %+v and %v", kind, path, restored, err)
+				}
+			})
+		}
 	}
 }
