@@ -356,3 +356,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K200: an erasure missed the notes of an abandoned restore](K200-erasure-misses-an-abandoned-restore.md)
 - [K201: `reconcile` reported a deposit as repeated after an override](K201-reconcile-after-an-override.md)
 - [K210: `events` accepted a cursor beyond the end of the archive](K210-cursor-beyond-the-archive.md)
+- [K211: the override steps emptied a shard's last disk](K211-override-steps-with-four-brokers.md)
+- [K212: `reconcile --since` counted a repeated deposit as a match](K212-reconcile-since-hides-a-repeat.md)

@@ -39,7 +39,7 @@ func newBrokerOverrideCommand() *cobra.Command {
 			return "", err
 		}
 		losslessRecovery := status.DescribeLosslessRecovery()
-		selected := slices.DeleteFunc(status.Shards, func(shard admin.ShardStatus) bool {
+		selected := slices.DeleteFunc(slices.Clone(status.Shards), func(shard admin.ShardStatus) bool {
 			return shard.Leader != 0 || len(shards) > 0 && !slices.Contains(shards, uint(shard.Shard)) ||
 				!slices.ContainsFunc(shard.Replicas, func(replica admin.ReplicaStatus) bool { return replica.Broker == id })
 		})
@@ -48,6 +48,11 @@ func newBrokerOverrideCommand() *cobra.Command {
 		}
 		for _, shard := range selected {
 			command.PrintErrln(describeWaitingShard(shard))
+		}
+		for _, shard := range status.Shards {
+			if shard.Leader == 0 && !slices.ContainsFunc(selected, func(other admin.ShardStatus) bool { return other.Shard == shard.Shard }) {
+				command.PrintErrf("This override omits a shard, so keep the disks of its brokers: %s\n", describeWaitingShard(shard))
+			}
 		}
 		if !*accepted && losslessRecovery != "" {
 			return "", fmt.Errorf("nothing was changed. %s", losslessRecovery)

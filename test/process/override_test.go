@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -153,4 +154,32 @@ func TestReconcileAcceptsTheRepeatOfADepositThatAnOverrideLost(t *testing.T) {
 	h.requireOutput("deposit --csv "+path, true, "Applied 1 deposits")
 	h.requireOutput("backup", true, "Archived")
 	h.requireOutput("reconcile "+path, true, "1 deposits match the files")
+}
+
+func TestOverrideNamesTheShardsThatSurviveOnAnotherBroker(t *testing.T) {
+	t.Parallel()
+	h := startClusterWith(t, cluster.Options{BrokerCount: 4, GatewayCount: 1, Configure: func(settings *config.Cluster) { settings.ShardCount = 8 }})
+	subjects := make([]string, 32)
+	for index := range subjects {
+		subjects[index] = h.createAccount(payword.Cash, 1000)
+	}
+	h.requireBalancedAudit()
+	first, second := cluster.Broker(1), cluster.Broker(2)
+	testutil.RequireNoError(t, errors.Join(h.Kill(first), h.Kill(second), h.WipeDisk(first), h.WipeDisk(second)))
+	// A shard waits for good exactly if it had a replica on both brokers.
+	h.waitUntil("only the shards without a majority wait", func() bool {
+		status, err := h.admin.GetStatus(h.ctx)
+		return err == nil && !slices.ContainsFunc(status.Shards, func(shard admin.ShardStatus) bool {
+			survivors := slices.DeleteFunc(shard.Replicas, func(replica admin.ReplicaStatus) bool { return replica.Broker <= 2 })
+			return (shard.Leader == 0) != (len(survivors) == 1)
+		})
+	})
+	if output := h.overrideShards(cluster.Broker(3)); !strings.Contains(output, "This override omits a shard, so keep the disks of its brokers") {
+		t.Errorf("the first override does not name the shards of broker 4:\n%s", output)
+	}
+	h.overrideShards(cluster.Broker(4))
+	testutil.RequireNoError(t, errors.Join(h.Restart(first), h.Restart(second), h.WaitUntilReady(h.ctx, h.ListNodes()...)))
+	for _, balance := range testutil.Must(h.admin.GetBalances(h.ctx, subjects)) {
+		testutil.RequireEqual(t, "cash", balance.Cash, 1000)
+	}
 }

@@ -1,7 +1,9 @@
 package process_test
 
 import (
+	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -63,4 +65,23 @@ func TestGatewayFollowsTheSettingsOfRolledBackDisks(t *testing.T) {
 	}
 	rollBack()
 	h.changePrice(surviving, 150)
+}
+
+// An accepted rollback is the one way to archive a deposit twice with unchanged programs.
+func TestReconcileReportsARepeatWhoseFirstEventPrecedesSince(t *testing.T) {
+	t.Parallel()
+	h, rollBack := startWithDiskCopies(t)
+	path := filepath.Join(t.TempDir(), "deposits.csv")
+	testutil.RequireNoError(t, os.WriteFile(path, []byte("account,amount,class,reference\nalice,1000,cash,card-1\n"), 0o600))
+	h.requireOutput("deposit --csv "+path, true, "Applied 1 deposits")
+	h.requireOutput("backup", true, "Archived")
+	archivedIndex, since := h.readLastIndex(), time.Now().UTC().Format(time.RFC3339Nano)
+	rollBack()
+	h.waitUntil("the shard has passed the archive", func() bool {
+		h.requireOutput("settings --quality-price "+fmt.Sprint(h.readLastIndex()), true, "")
+		return h.readLastIndex() > archivedIndex
+	})
+	h.requireOutput("deposit --csv "+path, true, "Applied 1 deposits")
+	h.requireOutput("backup --accept-data-loss", true, "Archived")
+	h.requireOutput("reconcile --since "+since+" "+path, false, `"cause":"repeated"`)
 }

@@ -84,21 +84,30 @@ func (r *Reconciler) AddDeposit(deposit admin.Deposit) {
 // damage and times without history, and then returns them as an error.
 func (r *Reconciler) CheckArchive(ctx context.Context, stored *archive.Archive, since time.Time, report func(Finding)) (summary Summary, err error) {
 	for _, shard := range stored.ListReports() {
-		var lastEntryCount uint64
+		// uncountedThrough is the entry count of the last event before since.
+		var lastEntryCount, uncountedThrough uint64
 		end, damage := stored.ReplayWholeShard(ctx, shard.Shard, func(event *archive.Event) {
 			if event.Kind == archive.EventGap && event.EntryCount < lastEntryCount {
-				summary.MatchedCount -= r.discardMatches(event.Shard, event.EntryCount)
+				summary.MatchedCount -= r.discardMatches(event.Shard, max(event.EntryCount, uncountedThrough))
+				r.discardMatches(event.Shard, event.EntryCount)
+				uncountedThrough = min(uncountedThrough, event.EntryCount)
 			}
 			lastEntryCount = event.EntryCount
 			err = errors.Join(err, checkHistoryGaps(event, since))
 			eventTime := time.UnixMilli(event.TimeMillis).UTC()
-			if !slices.Contains(adminEventKinds, event.Kind) || eventTime.Before(since) {
+			if !slices.Contains(adminEventKinds, event.Kind) {
+				return
+			}
+			// An event before since also uses up its row, so that a later repeat is no match.
+			cause := r.classifyEvent(event)
+			if eventTime.Before(since) {
+				uncountedThrough = event.EntryCount
 				return
 			}
 			if summary.Earliest.IsZero() || eventTime.Before(summary.Earliest) {
 				summary.Earliest = eventTime
 			}
-			if cause := r.classifyEvent(event); cause == "" {
+			if cause == "" {
 				summary.MatchedCount++
 			} else {
 				summary.FindingCount++
