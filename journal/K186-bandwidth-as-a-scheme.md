@@ -8,10 +8,10 @@ Found by a tester (a model), with ffmpeg against the unchanged `watch`. It is a 
 
 **Fix.** `restrict_vocabulary.go` lists the attributes of both formats with a type, the children of descriptors, and the schemes of properties and events. Everything else is dropped.
 A value is a checked URL, a number, text that cannot name a host, or an identifier from which no player loads media. The URIs of a playlist are checked in the text that the player gets.
-Reading suggested three more forms, which are refused but were not tried on a player: an empty or missing `bandwidth`, a scheme in `S@t`, and a preload hint with the two types `PART` and `KEY`.
+Reading suggested four more forms, which are refused but were not tried on a player: an empty or missing `bandwidth`, a scheme in `S@t`, an MPD inside a tag of a playlist, and a preload hint with the two types `PART` and `KEY`.
 Seven templates that hide a host behind dot segments did not work in ffmpeg 5.1.
 
 **Cost.** A player no longer sees a stitcher's private attributes, properties and events. An unlisted `EssentialProperty` is replaced by one that no player knows, so its parent is skipped.
 
-**Tests.** Five new cases of `TestStitchedDocumentCannotNameUnverifiedMedia`, and `TestRestrictedMPDKeepsOnlyKnownSchemesAndAttributes`. The case of the long line now pads a listed attribute, since an unlisted one is dropped.
+**Tests.** Six new cases of `TestStitchedDocumentCannotNameUnverifiedMedia`, and `TestRestrictedMPDKeepsOnlyKnownSchemesAndAttributes`. The case of the long line now pads a listed attribute, since an unlisted one is dropped.
 The tester's script passes.

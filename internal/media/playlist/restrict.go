@@ -61,6 +61,10 @@ func (r Restriction) Apply(data []byte) ([]byte, error) {
 		if err != nil {
 			return nil, fmt.Errorf("%s:%d: %w", r.Name, index+1, err)
 		}
+		// A player that expects an MPD may skip the text before the first element.
+		if strings.Contains(line, "<") {
+			return nil, fmt.Errorf("%s:%d: the line contains \"<\", which a player could read as the start of an MPD", r.Name, index+1)
+		}
 		if line != "" {
 			output.WriteString(line + "\n")
 			lineNumbers = append(lineNumbers, index+1)
