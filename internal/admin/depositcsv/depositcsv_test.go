@@ -244,6 +244,14 @@ func TestDecodeTextJoinsLineEndsAcrossReads(t *testing.T) {
 	}
 }
 
+func TestDittoMarkIsNoAccountOrReference(t *testing.T) {
+	for _, row := range []string{`"""",5,cash,r2`, `b,5,cash,""""`, `”,5,cash,r2`} {
+		if deposits, err := readDeposits("account,amount,class,reference\na,5,cash,r1\n"+row, false); err == nil || !strings.Contains(err.Error(), "ditto mark") {
+			t.Errorf("the row %s gave (%+v, %v), expected an error about its ditto mark", row, deposits, err)
+		}
+	}
+}
+
 func TestStrayQuotesHideNoRow(t *testing.T) {
 	for _, text := range []string{
 		"account,amount,class,reference,note\na,5,cash,r1,\"\nb,5,cash,r2,\"\n",
@@ -252,6 +260,7 @@ func TestStrayQuotesHideNoRow(t *testing.T) {
 		"account,amount,class,reference\n\",5,cash,r1\n\",5,cash,r2\n",
 		"account,amount,class,reference\na,5,cash,\"\nb,5,cash,\"\n",
 		"account,amount,class,reference,note\na,5,cash,r1,\"\nb,5.0,cash,,\"\n",
+		"account,reference,class,amount,note\na,r1,cash,5,\"\nb,r2,cash,\"\n",
 		"note,account,amount,class,reference\n\",a,5,cash,r1\n\",b,5,cash,r2\n",
 	} {
 		if deposits, err := readDeposits(text, false); err == nil || !strings.Contains(err.Error(), "line 2: a quoted cell continues") {

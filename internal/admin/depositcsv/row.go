@@ -178,6 +178,8 @@ func checkText(text string) error {
 	switch {
 	case text == "":
 		return errors.New("is empty")
+	case strings.Trim(text, `"'“”〃`) == "":
+		return fmt.Errorf("%q is a ditto mark; write the value in each row", text)
 	case !utf8.ValidString(text):
 		return fmt.Errorf(`%q is not UTF-8; save the file as "CSV UTF-8"`, text)
 	case strings.ContainsFunc(text, func(character rune) bool { return unicode.IsControl(character) && !unicode.IsSpace(character) }):

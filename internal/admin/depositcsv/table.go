@@ -150,7 +150,9 @@ func (t *table) joinsRows(fields []string) bool {
 		}
 	}
 	deposits := slices.DeleteFunc(lines, func(line []string) bool {
-		return len(line) <= slices.Max(t.positions[:requiredColumnCount]) || !formattedNumber.MatchString(t.getField(line, amountColumn))
+		// The amount is empty if a quote is in its place.
+		amount := t.getField(line, amountColumn)
+		return len(line) <= slices.Max(t.positions[:requiredColumnCount]) || amount != "" && !formattedNumber.MatchString(amount)
 	})
 	return len(deposits) > 1
 }
