@@ -5,10 +5,12 @@ A gateway whose clock was before the certificates' validity reached no broker, a
 
 **Cause.** Only brokers compared their clocks.
 
-**Fix.** A gateway uses the brokers' `clusterclock` too. It asks up to four brokers for their local time once a minute, and at once after a jump. Its own clock is one vote, so two wrong brokers of three do not
-overrule it. Logins, tickets, entitlements and the brokers' certificates use that time, which survives a jump. Withdrawing the host in place of this would have lost its capacity, and helped no cluster of one host.
+**Fix.** A gateway uses the brokers' `clusterclock` too. It asks up to three brokers for their agreed time once a minute, and at once after a jump. Logins, tickets, entitlements and the brokers' certificates use that time, which survives a jump. Withdrawing the host in place of this would have lost its capacity, and helped no cluster of one host.
 Brokers of 0.4.0 do not answer, so a gateway keeps its local time until they are upgraded.
 
-**Cost.** Up to four control connections a minute for each gateway process, or every 5 s while the clocks differ, and two more readings of the clock for each lock of the hub.
+The first version asked for the brokers' local times, and gave the gateway's clock a vote. A second tester (a model) gave one broker and one gateway the same wrong time source, which made a tie.
+The brokers have no agreed time in their first second, so a gateway's clock can jump before any answer. Certificates are then also tried by the time that has followed no jump.
 
-**Test.** `TestGatewayWithAWrongClockUsesTheTimeOfTheBrokers`. Both of the tester's scripts showed the bug before the fix, and exit with 0 after it.
+**Cost.** If most brokers have the same wrong time, the gateways now have it too. Up to three control connections a minute for each gateway process, or every 5 s while the clocks differ, and two more readings of the clock for each lock of the hub.
+
+**Test.** `TestGatewayWithAWrongClockUsesTheTimeOfTheBrokers`. The testers' three scripts showed the bug before the fix, and exit with 0 after it.

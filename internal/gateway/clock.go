@@ -3,10 +3,12 @@ package gateway
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/sleep"
+	"github.com/novellastream/chunkpay/internal/rpc/clusterclock"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 )
@@ -16,11 +18,23 @@ const (
 	// clockPollInterval applies while the local clock has the agreed time, and clockRetryInterval otherwise.
 	clockPollInterval, clockRetryInterval = time.Minute, 5 * time.Second
 	clockPollTimeout                      = time.Second
-	// maxPolledBrokerCount makes five clocks with the local one.
-	maxPolledBrokerCount = 4
+	// maxPolledBrokerCount outvotes a broker that is cut off with a time which the others have replaced.
+	maxPolledBrokerCount = 3
 )
 
-// followClock keeps s.clock at the time on which most of this host and the brokers agree, until ctx ends.
+// newFallbackClock returns the mtls.Network.ReadFallbackClock that belongs to clock: the local time if that is not
+// in use, and otherwise one that has followed no jump. A jump may precede the first answer of a broker.
+func newFallbackClock(clock *clusterclock.Clock) func() time.Time {
+	startTime, monotonicStart := clock.ReadLocal().Round(0), time.Now()
+	return func() time.Time {
+		if local := clock.ReadLocal(); local.Sub(clock.Now()).Abs() > clusterclock.Tolerance {
+			return local
+		}
+		return startTime.Add(time.Since(monotonicStart))
+	}
+}
+
+// followClock keeps s.clock at the time on which the brokers agree, until ctx ends.
 // With a wrong time the gateway would refuse every login, and a balancer would send it all new viewers.
 func (s *Server) followClock(ctx context.Context) {
 	var nextPollAt time.Time
@@ -31,7 +45,8 @@ func (s *Server) followClock(ctx context.Context) {
 			continue
 		}
 		offsets := s.pollBrokerClocks(ctx, metadata.Brokers)
-		offset, hasMajority := s.clock.RecordOffsets(offsets, 2, 1+min(len(metadata.Brokers), maxPolledBrokerCount))
+		// Each answer stands for a majority, so it counts twice and the local clock only breaks a tie.
+		offset, hasMajority := s.clock.RecordOffsets(slices.Repeat(offsets, 2), 2, 1+2*len(offsets))
 		if offset != 0 {
 			s.logger.Error("the local clock is wrong, so the time of the brokers is used", "offset", offset)
 		}
@@ -42,7 +57,7 @@ func (s *Server) followClock(ctx context.Context) {
 	}
 }
 
-// pollBrokerClocks returns the times of a few brokers less the local time.
+// pollBrokerClocks returns the agreed times of a few brokers less the local time.
 func (s *Server) pollBrokerClocks(ctx context.Context, brokers []wire.BrokerAddress) (offsets []time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, clockPollTimeout)
 	defer cancel()
@@ -52,7 +67,7 @@ func (s *Server) pollBrokerClocks(ctx context.Context, brokers []wire.BrokerAddr
 	for _, index := range rand.Perm(len(brokers))[:min(len(brokers), maxPolledBrokerCount)] {
 		calls.Go(func() {
 			var answer wire.ControlAnswer[time.Time]
-			err := s.control.network.CallBroker(ctx, router.ResolveBroker(s.control.cluster, brokers[index]), wire.MethodReadLocalTime, struct{}{}, &answer)
+			err := s.control.network.CallBroker(ctx, router.ResolveBroker(s.control.cluster, brokers[index]), wire.MethodReadAgreedTime, struct{}{}, &answer)
 			if err == nil && answer.Failure == nil {
 				mutex.Lock()
 				defer mutex.Unlock()

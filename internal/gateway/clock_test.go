@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
@@ -9,12 +10,16 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/broker"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
 	"github.com/novellastream/chunkpay/internal/gateway/conn"
 	"github.com/novellastream/chunkpay/internal/load/cluster"
 	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
+	"github.com/novellastream/chunkpay/internal/rpc/clusterclock"
 )
 
 func TestGatewayWithAWrongClockUsesTheTimeOfTheBrokers(t *testing.T) {
@@ -24,15 +29,26 @@ func TestGatewayWithAWrongClockUsesTheTimeOfTheBrokers(t *testing.T) {
 	node := running.Config.Gateways[0]
 	var offset atomic.Int64
 	offset.Store(int64(5 * time.Hour))
+	readClock := func() time.Time { return time.Now().Add(time.Duration(offset.Load())) }
+	ctx, cancel := context.WithCancel(t.Context())
+	var services errgroup.Group
+	defer func() { cancel(); testutil.RequireNoError(t, services.Wait()) }()
+	// Broker 3 has the same time source.
+	testutil.RequireNoError(t, running.Kill(cluster.Broker(3)))
+	brokerContext, stopBroker := context.WithCancel(ctx)
+	defer stopBroker()
+	services.Go(func() error {
+		return broker.Run(brokerContext, broker.Options{
+			Cluster: running.Config, ID: 3, DataDirectory: running.Config.DataDirectory(3), Logger: slog.New(slog.DiscardHandler), ReadClock: readClock,
+		})
+	})
+	testutil.RequireNoError(t, running.WaitUntilReady(ctx, cluster.Broker(3)))
 	options := Options{
 		Cluster: running.Config, Identity: cluster.Gateway(1), Logger: slog.New(slog.DiscardHandler),
 		Listener: testutil.Must(conn.Listen(t.Context(), node.Address)), AdminListener: testutil.Must(net.Listen("tcp", node.AdminAddress)),
-		ReadClock: func() time.Time { return time.Now().Add(time.Duration(offset.Load())) },
+		ReadClock: readClock,
 	}
-	ctx, cancel := context.WithCancel(t.Context())
-	stopped := make(chan error)
-	go func() { stopped <- Run(ctx, options) }()
-	defer func() { cancel(); testutil.RequireNoError(t, <-stopped) }()
+	services.Go(func() error { return Run(ctx, options) })
 
 	issuer := testutil.Must(running.Config.LoadLoginIssuer())
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: testutil.Must(running.Config.LoadViewerTLS()), DisableKeepAlives: true}}
@@ -52,11 +68,18 @@ func TestGatewayWithAWrongClockUsesTheTimeOfTheBrokers(t *testing.T) {
 	// This is before the certificates' validity.
 	offset.Store(int64(-48 * time.Hour))
 	testutil.RequireEqual(t, "status of an expired token", readBalance(-time.Hour), http.StatusUnauthorized)
-	brokers := running.ListRole(config.RoleBroker)
+	// The gateway then needs new connections to brokers.
+	stopBroker()
 	for _, action := range []func(config.Identity) error{running.Kill, running.Restart} {
-		for _, broker := range brokers {
-			testutil.RequireNoError(t, action(broker))
-		}
+		testutil.RequireNoError(t, errors.Join(action(cluster.Broker(1)), action(cluster.Broker(2))))
 	}
 	testutil.WaitUntil(t, time.Minute, "the gateway reaches the restarted brokers", isServing)
+}
+
+func TestOneClockForCertificatesSurvivesAJumpBeforeTheFirstAgreement(t *testing.T) {
+	var offset time.Duration
+	clock := clusterclock.New(func() time.Time { return time.Now().Add(offset) })
+	readFallbackClock := newFallbackClock(clock)
+	offset = -48 * time.Hour
+	testutil.RequireEqual(t, "error of the fallback clock", time.Since(readFallbackClock()).Round(time.Hour), 0)
 }

@@ -88,7 +88,7 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 	if err != nil {
 		return nil, err
 	}
-	logins.ReadClock, network.ReadClock, network.ReadFallbackClock = clock.Now, clock.Now, clock.ReadLocal
+	logins.ReadClock, network.ReadClock, network.ReadFallbackClock = clock.Now, clock.Now, newFallbackClock(clock)
 	s := &Server{
 		clock: clock, logger: logger, shardCount: cluster.ShardCount, registry: prometheus.NewRegistry(), logins: logins,
 		adminListener: adminListener, hostState: hoststate.Open(cluster, identity),

@@ -42,6 +42,9 @@ func (c *Service) WaitForTime(ctx context.Context) *protocol.Error {
 	}
 }
 
-var _ = defineGatewayMethod(wire.MethodReadLocalTime, func(_ context.Context, c *Service, _ struct{}) (time.Time, *protocol.Error) {
-	return c.Clock.ReadLocal(), nil
+var _ = defineGatewayMethod(wire.MethodReadAgreedTime, func(_ context.Context, c *Service, _ struct{}) (time.Time, *protocol.Error) {
+	if !c.Clock.HasMemberMajority() {
+		return time.Time{}, protocol.Errorf(protocol.CodeUnavailable, "no majority confirms the time of broker %d", c.BrokerID)
+	}
+	return c.Clock.Now(), nil
 })

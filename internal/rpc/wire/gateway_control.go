@@ -16,8 +16,8 @@ const (
 
 // The methods of ControlProtocol that gateways may call. Any broker answers, with a ControlAnswer.
 const (
-	// MethodReadLocalTime takes an empty struct, and returns the time.Time of the broker's host. Release 0.4 lacks it.
-	MethodReadLocalTime = "ReadLocalTime"
+	// MethodReadAgreedTime takes an empty struct, and returns the time.Time on which a majority of the brokers agree. Release 0.4 lacks it.
+	MethodReadAgreedTime = "ReadAgreedTime"
 	// MethodReadStatement takes a StatementQuery, and returns the owner's view of a history.Statement.
 	MethodReadStatement = "ReadStatement"
 	// MethodReportDeliveries takes a list of delivery.Delivery.
