@@ -85,6 +85,9 @@ func TestJoinsBeyondTheGatewaysCPU(t *testing.T) {
 		line := f.finishBench()
 		admittedRate := (line.countConnected(joinEnd) - line.countConnected(joinStart)) / (joinEnd - joinStart)
 		f.t.Logf("%d of %d joins a second are admitted", admittedRate, offeredRate)
+		if f.proxy == nginx {
+			line.expectedMissCause = "nginx cannot hold joiners back while the gateways lack CPU"
+		}
 		// The opens of a joiner include its wait for admission, so only redemptions are checked.
 		line.checkP99(measure.RedeemLatency, joinStart, joinEnd)
 		mutex.Lock()

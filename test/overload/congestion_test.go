@@ -95,6 +95,10 @@ func TestCongestionEnds(t *testing.T) {
 			t.Parallel()
 			runVariants(t, func(_ *testing.T, f *fixture) {
 				line, faultEnd := f.runCongestion(queueTime, faultStart, 300)
+				line.checkConnections(faultEnd, 0.99, 300)
+				if queueTime >= 10*time.Second {
+					line.expectedMissCause = "the queue drains slowly, and the paused pairs then resume on a nearly full network"
+				}
 				line.checkRecovery(faultEnd, 0.95, maxSeconds)
 				line.checkRecovery(faultEnd, 0.99, 300)
 			})
@@ -167,7 +171,7 @@ func testAudienceReturns(t *testing.T, queueTime time.Duration) {
 		const faultEnd, deadline = faultStart + restartSeconds, faultStart + 400
 		secondCount := deadline
 		if queueTime > shortQueueTime {
-			// This run can miss the deadline, and must then still recover.
+			// This run can miss the deadline or fall back for a while, and must then still recover.
 			secondCount = faultStart + 540
 		}
 		f.startBench(buildWorkload(secondCount))
@@ -179,16 +183,20 @@ func testAudienceReturns(t *testing.T, queueTime time.Duration) {
 			counts = append(counts, f.sumGatewayMetric("viewers"))
 		}
 		line := f.finishBench()
+		if queueTime > shortQueueTime {
+			line.expectedMissCause = "the returning viewers can fill a long queue again"
+		}
 		t.Logf("the connected viewers, every %d s, are %v", windowSeconds, counts)
 		for index, count := range counts {
 			seconds := (index + 1) * windowSeconds
 			if int64(count) >= line.Measurements.Seconds[faultEnd+seconds].Counters[measure.WatchingViewers]*99/100 {
 				t.Logf("99%% are connected after %d s", seconds)
 				if faultEnd+seconds >= deadline {
-					line.expectedMissCause = "dials back off for minutes behind a long queue"
 					line.reportLatencyMiss("the audience has returned at second %d, expected before second %d", faultEnd+seconds, deadline)
 				}
-				testutil.RequireEqual(t, "the count has risen steadily", slices.IsSorted(counts[:index+1]), true)
+				if !slices.IsSorted(counts[:index+1]) {
+					line.reportLatencyMiss("the count has fallen, expected a steady rise")
+				}
 				return
 			}
 		}

@@ -78,6 +78,18 @@ func (l *timeline) findRecoveryTime(faultEnd int, minShare float64) int {
 	return 0
 }
 
+// checkConnections requires minShare of the viewers to stay connected from maxSeconds after faultEnd. No miss is expected.
+func (l *timeline) checkConnections(faultEnd int, minShare float64, maxSeconds int) {
+	l.t.Helper()
+	second := len(l.Measurements.Seconds)
+	for second > faultEnd && l.findConnectedShare(second-1) >= minShare {
+		second--
+	}
+	if l.t.Logf("%.0f%% are connected after %d s", 100*minShare, second-faultEnd); second-faultEnd > maxSeconds {
+		l.t.Errorf("expected at most %d s", maxSeconds)
+	}
+}
+
 func (l *timeline) checkRecovery(faultEnd int, minShare float64, maxSeconds int) {
 	l.t.Helper()
 	seconds := l.findRecoveryTime(faultEnd, minShare)
