@@ -37,7 +37,7 @@ A gateway raises the limit only in its event loop, so connections with TLS 1.2, 
 **A surge is throttled before the queue forms.** A quiet connection retransmits after 200 ms. From that round trip on, the copies fill the queue even if no joiner is admitted, and it drains only once every viewer has had one exchange, a minute later.
 The probes' limit of 350 ms was therefore too late, and acting on the first saturated sample did not help either. A fixed limit of 150 ms or 100 ms lost 2 of 3 runs, and would have throttled a distant audience.
 The gateway now compares each answer with [that viewer's own fastest](K158-distant-joiners.md), without its own polling delay, and takes the least excess. Only a queue that all viewers share raises that figure.
-It is watched for 2 minutes after it has throttled, since one run collapsed when the share had just returned to 100%. It is ignored for 2 minutes after saturation, where it slowed the return of the joiners.
+It is watched for 2 minutes after it has throttled, since one run collapsed when the share had just returned to 100%. It was ignored for 2 minutes after saturation, where it slowed the return of the joiners.
 
 ## Cost
 
@@ -45,14 +45,34 @@ It is watched for 2 minutes after it has throttled, since one run collapsed when
 - A native viewer with a reply after 3 s or more and a queue on its path forms no new pair for up to 4 minutes, and the origin serves it meanwhile.
 - A join wave that exceeds the network waits for admission earlier. During a surge, each process sends 8 or more probes a second.
 
+## The backlog after a full queue
+
+A burst that takes the queue past 200 ms within one second still fills it, as in about half of the join waves on a busy host. The queue then drained after about 110 s, but the 1,900 joiners that had waited needed minutes more.
+These runs fill it on purpose, by halving the budget for 3 s. The times count from the end of the wave, and the goal is 150 s.
+
+| Step | Time until 95% are served |
+| --- | --- |
+| Before | Over 203 s, twice |
+| An abandoned fetch of the directory ends its dial | 190 s, and twice over 203 s |
+| Also, viewers that have waited pair later | 120, 110, 120 s |
+
+**Abandoned dials.** `net/http` continues a dial after its request has ended. Each fetch that had timed out kept sending SYNs for minutes, and finally took an admission for a handshake that nobody used.
+The gateway admitted about 40 connections a second for 20 logins. Without them, repeated SYNs fell from about 250 to 60 a second.
+
+**Logins before pairs.** A joiner cost about 45 packets, most of them for its first pairs, so the spare budget allowed 16 logins a second. A login matters more: it lets a viewer buy, and redeem the tokens in its wallet.
+A client whose dials have been slow for 30 s now pauses pairing for half to twice that wait. Redemptions that waited beyond the goal fell from about 900 to at most 30.
+The testers' scripts then took 10 and 130 s for the join wave, and 0, 10, 10 and 0 s with the slow broker. The queue filled only in the run of 130 s.
+The cost is that the origin serves such a viewer for up to 4 minutes more, also after an outage in which only its own dials timed out.
+
+**A relapse.** After a restart of all gateways behind a queue of 2 s, the queue filled again in all of 4 runs. In the traced one that was 88 s after saturation, while the estimate of the queue was still ignored, although new connections tolerate no queue.
+It is now ignored for only 30 s. Of four runs with that, one had a relapse. A load of up to 400 disturbed them, and only two reached 99% within the run, after 360 and 390 s, so the gain is not firm.
+
 ## What remains
 
-A burst that takes the queue past 200 ms within one second still fills it. It then ends unaided, but a join wave's backlog can take more than 150 s.
-With the throttle and the builds that followed it, the queue filled in 4 of 10 runs of the join wave, and in 6 of 10 with the slow broker. Nine of those ten missed 150 s or were stopped.
-The last five runs had [the final estimate of the queue](K158-distant-joiners.md), and no priority over other work. The wave took 130 s, 150 s and over 220 s, and the slow broker 170 s and 180 s.
-`TestJoinWaveRecoversFromAFullQueue` fills the queue on purpose, and is expected to fail. It takes 7 minutes, so CI does not run it.
+The queue still fills, and a wave whose queue fills at its very end would need about 160 s by the figures above. That and the latency during the return are [K174](K174-overload-latency-goals.md).
 
 ## Tests
 
 `TestShortCongestionBehindALongQueue` runs in CI, and `TestCongestionEnds` has queues of 10 and 20 s. The parts have `TestRetransmissionLimitExceedsAMeasuredRoundTrip`, `TestLongQueuePausesPairingForLonger`,
-`TestOnlyADelayOfAllViewersIsAQueue` and `TestShortQueueThrottlesOnlyASurge`.
+`TestOnlyADelayOfAllViewersIsAQueue`, `TestShortQueueThrottlesOnlyASurge`, `TestAbandonedDirectoryFetchEndsItsDial`, `TestLongWaitForAdmissionPausesTheFirstPairs` and `TestQueueIsMeasuredAgainSoonAfterSaturation`.
+`TestJoinWaveRecoversFromAFullQueue` failed before the last fixes, and passed with 130 s.

@@ -9,5 +9,6 @@ The memory at those limits was not measured.
 ## What remains
 
 Whoever has a gateway's keys can still spend any account's credit, which a tester, which is a model, reproduced on 0.4.0. Brokers take the account of a request from the gateway.
-Passing the login token on would not help, since a gateway sees every token. A fix needs viewers that sign their requests with keys that the issuer certifies, which changes the protocol and every issuer.
+If brokers verified the login token, the keys alone would no longer suffice, and a compromised host could act only as the viewers that it attracts. Since the keys include the public certificate and let a host join the pool, that can be any active viewer,
+so it would protect only idle accounts, for a change of the brokers' protocol and a token in each request. It was not built. A fix needs viewers that sign their requests with keys that the issuer certifies, which changes the protocol and every issuer.
 `TestGatewayCannotSpendWithoutALogin` shows it, and is expected to fail.

@@ -9,4 +9,5 @@ Each account now has a bucket of its own, which is dropped when it is full again
 ## What remains
 
 A flood from thousands of addresses still fails new logins. Before a login, such a flood looks like a flash crowd, so no fix is known.
+Preferring connections that have sent a ClientHello would pass the test below, whose flood is silent, but a flood can replay one at no cost. Only the token tells a viewer apart, and it follows the handshake that the flood exhausts.
 `TestFloodFromThousandsOfAddressesFailsNoLogin` shows it, and is expected to fail.
