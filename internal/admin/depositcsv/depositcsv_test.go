@@ -244,6 +244,13 @@ func TestDecodeTextJoinsLineEndsAcrossReads(t *testing.T) {
 	}
 }
 
+func TestNoteMayHaveALineWithANumber(t *testing.T) {
+	deposits, err := readDeposits("account,amount,class,reference,note\na,5,cash,r1,\"Sent to\nFlat 2, 10, High Street, London\"\n", false)
+	if err != nil || len(deposits) != 1 {
+		t.Errorf("the file gave (%+v, %v), expected one deposit", deposits, err)
+	}
+}
+
 func TestDittoMarkIsNoAccountOrReference(t *testing.T) {
 	for _, row := range []string{`"""",5,cash,r2`, `b,5,cash,""""`, `”,5,cash,r2`} {
 		if deposits, err := readDeposits("account,amount,class,reference\na,5,cash,r1\n"+row, false); err == nil || !strings.Contains(err.Error(), "ditto mark") {

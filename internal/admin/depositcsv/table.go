@@ -150,9 +150,10 @@ func (t *table) joinsRows(fields []string) bool {
 		}
 	}
 	deposits := slices.DeleteFunc(lines, func(line []string) bool {
-		// The amount is empty if a quote is in its place.
-		amount := t.getField(line, amountColumn)
-		return len(line) <= slices.Max(t.positions[:requiredColumnCount]) || amount != "" && !formattedNumber.MatchString(amount)
+		// The amount or the class is empty if a quote is in its place.
+		amount, class := t.getField(line, amountColumn), t.getField(line, classColumn)
+		_, classErr := parseClass(class)
+		return len(line) <= slices.Max(t.positions[:requiredColumnCount]) || amount != "" && !formattedNumber.MatchString(amount) || class != "" && classErr != nil
 	})
 	return len(deposits) > 1
 }
