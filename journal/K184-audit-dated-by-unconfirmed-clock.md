@@ -9,3 +9,4 @@ The first entry of a new shard has no earlier date to keep to.
 
 **Test.** `TestAuditDatesNoEntryByAnUnconfirmedClock` failed in 3 of 3 runs without the fix. The tester's `audit-dates-ledger-by-wrong-clock.sh` exits with 0.
 The same tester then found empty statements from such a broker; `unconfirmed-clock-empties-statement.sh` exits with 0.
+A second tester (a model) got them from a broker without any replica, which now refuses a viewer's statement as it does an account's read ([K66](K66-wrong-clocks.md)).

@@ -2,7 +2,9 @@ package broker_test
 
 import (
 	"context"
+	"encoding/json"
 	"log/slog"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -13,6 +15,8 @@ import (
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
 	"github.com/novellastream/chunkpay/internal/load/cluster"
+	"github.com/novellastream/chunkpay/internal/rpc/mtls"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
 )
 
 // runWithClockOffset runs the stopped broker id in this process, until stop is called or the test ends.
@@ -80,6 +84,12 @@ func TestBrokerWithoutReplicaOrAgreedTimeServesNoAccountToAnExpiredToken(t *test
 	client.RetryTimeout = 8 * time.Second
 	if account, err := client.GetAccount(f.Context(), subject); err == nil {
 		t.Errorf("a token that expired an hour ago has read %+v", account)
+	}
+	var answer wire.ControlAnswer[json.RawMessage]
+	network := require(mtls.LoadNetwork(f.cluster.Config, cluster.Gateway(1)))(f)
+	testutil.RequireNoError(t, network.CallBroker(f.Context(), f.cluster.Config.Brokers[3], wire.MethodReadStatement, wire.StatementQuery{DayCount: 1}, &answer))
+	if answer.Failure == nil || !strings.Contains(answer.Failure.Message, "does not know the time") {
+		t.Errorf("a viewer's statement is %s with failure %v, expected none without a time", answer.Result, answer.Failure)
 	}
 }
 

@@ -25,21 +25,26 @@ func (c *Service) readPlausibleTime(shards ...*shardstate.Shard) time.Time {
 // ReadClock implements adminserver.Backend.
 func (c *Service) ReadClock() time.Time { return c.readPlausibleTime(c.Shards...) }
 
+// checkTime fails if ReadClock has only the local clock.
+func (c *Service) checkTime() *protocol.Error {
+	if _, isAgreed := c.Clock.Read(); isAgreed {
+		return nil
+	}
+	if _, hasEntry := shardstate.FindLastEntryTime(c.Shards...); hasEntry {
+		return nil
+	}
+	return protocol.Errorf(protocol.CodeUnavailable, "broker %d does not know the time, because no other broker confirms its clock", c.BrokerID)
+}
+
 // WaitForTime implements adminserver.Backend.
 func (c *Service) WaitForTime(ctx context.Context) *protocol.Error {
 	ctx, cancel := context.WithTimeout(ctx, timeWaitTimeout)
 	defer cancel()
-	for {
-		if _, isAgreed := c.Clock.Read(); isAgreed {
-			return nil
-		}
-		if _, hasEntry := shardstate.FindLastEntryTime(c.Shards...); hasEntry {
-			return nil
-		}
-		if sleep.For(ctx, timePollInterval) != nil {
-			return protocol.Errorf(protocol.CodeUnavailable, "broker %d cannot check the token's expiry, because no other broker confirms its clock", c.BrokerID)
-		}
+	failure := c.checkTime()
+	for failure != nil && sleep.For(ctx, timePollInterval) == nil {
+		failure = c.checkTime()
 	}
+	return failure
 }
 
 var _ = defineGatewayMethod(wire.MethodReadAgreedTime, func(_ context.Context, c *Service, _ struct{}) (time.Time, *protocol.Error) {

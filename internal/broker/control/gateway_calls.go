@@ -35,6 +35,10 @@ var _ = defineGatewayMethod(wire.MethodReadStatement, func(ctx context.Context, 
 	if _, failure := wire.ParseDayCount(strconv.Itoa(query.DayCount)); failure != nil {
 		return nil, failure
 	}
+	// The gateway asks another broker.
+	if failure := c.checkTime(); failure != nil {
+		return nil, failure
+	}
 	select {
 	case viewerStatementSlots <- struct{}{}:
 		defer func() { <-viewerStatementSlots }()
