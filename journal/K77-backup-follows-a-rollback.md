@@ -35,6 +35,12 @@ in one history, whatever the clocks did. If the archive lacks that entry, it com
 The cost is one more history file for each shard and outage, and that the backup loads a downloaded snapshot once more, one shard at a time. A shard that is still below version 4 is only checked at its other boundaries.
 The check needs 3 s between the last entry of the old disks and their restart. A backup of later entries, a stop of all brokers and the exchange of their disks all lie in that time.
 
+A tester of this fix found two gaps. With clocks that were corrected backwards, the segment began earlier than the archive's entry, and the comparison was `>` in place of `!=`. And disks of release 0.4, which are the only way to undo an upgrade, start no segment.
+The archive now records the ledger version, and refuses a lower one in the same generation. `TestStoppedBackupNoticesARollbackOfTheVersionOrTheClocks` shows both.
+
+What remains is a rollback to disks of an earlier release whose shards have the archive's version when the backup returns. Those brokers have recorded nothing at the fork, and a released program cannot be changed.
+`TestStoppedBackupNoticesARollbackBeforeTheUpgrade` is expected to fail.
+
 ## Tests
 
 `TestBackupRefusesARolledBackCluster`, `TestStoppedBackupNoticesARollback`, `TestOutagesAndClockStepsAreNoRollback`, and `TestBackupThatWasStoppedDuringARollbackKeepsItsWrites` with real processes. The tester's script passes.

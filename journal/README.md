@@ -358,3 +358,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K210: `events` accepted a cursor beyond the end of the archive](K210-cursor-beyond-the-archive.md)
 - [K211: the override steps emptied a shard's last disk](K211-override-steps-with-four-brokers.md)
 - [K212: `reconcile --since` counted a repeated deposit as a match](K212-reconcile-since-hides-a-repeat.md)
+- [K216: running gateways never reached a cluster restored on new hosts](K216-restore-on-new-hosts.md)
+- [K217: a blocked read of `chunkpay.toml` stopped a gateway's ledger traffic](K217-blocked-configuration-file.md)

@@ -97,3 +97,20 @@ func TestHostsThatMissedARestoreTakeNoDepositWithAnEarlierToken(t *testing.T) {
 	}
 	testutil.ExpectBug(t, "K70", violation)
 }
+
+func TestGatewayFollowsARestoreOnNewHosts(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t)
+	viewer := h.connectDevice(h.createAccount(payword.Cash, 1000), 0)
+	h.requireOutput("backup", true, "Archived")
+	h.applyToBrokers(h.Kill)
+	h.applyToBrokers(h.WipeDisk)
+	addresses := testutil.Must(h.ReserveAddresses(2 * len(h.Config.Brokers)))
+	for index := range h.Config.Brokers {
+		h.Config.Brokers[index].Address, h.Config.Brokers[index].AdminAddress = addresses[2*index], addresses[2*index+1]
+	}
+	testutil.RequireNoError(t, h.Config.Save())
+	h.requireOutput("restore", true, "Restored")
+	h.restartBrokers()
+	testutil.RequireEqual(t, "cash", h.readBalance(viewer).Cash, 1000)
+}

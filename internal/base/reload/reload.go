@@ -5,6 +5,7 @@ package reload
 import (
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,6 +15,10 @@ const MaxAge = time.Second
 // Value caches the result of a function. It is safe for concurrent use.
 type Value[Content any] struct {
 	load func() (Content, error)
+
+	// latest is content for Peek, and peekedAt the end of its last load, or nil during one.
+	latest   atomic.Pointer[Content]
+	peekedAt atomic.Pointer[time.Time]
 
 	mutex    sync.Mutex
 	content  Content
@@ -27,7 +32,10 @@ func New[Content any](load func() (Content, error)) (*Value[Content], error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Value[Content]{load: load, content: content, loadedAt: time.Now()}, nil
+	v := &Value[Content]{load: load, content: content, loadedAt: time.Now()}
+	v.latest.Store(&content)
+	v.peekedAt.Store(new(v.loadedAt))
+	return v, nil
 }
 
 // Get loads the content again if it is older than MaxAge. If that fails, as it
@@ -46,4 +54,16 @@ func (v *Value[Content]) Get() Content {
 	}
 	v.loadedAt, v.failing = time.Now(), err != nil
 	return v.content
+}
+
+// Peek is Get for a caller that must not wait for the file system. It loads in the
+// background, so only a later call returns the change.
+func (v *Value[Content]) Peek() Content {
+	if last := v.peekedAt.Load(); last != nil && time.Since(*last) >= MaxAge && v.peekedAt.CompareAndSwap(last, nil) {
+		go func() {
+			v.latest.Store(new(v.Get()))
+			v.peekedAt.Store(new(time.Now()))
+		}()
+	}
+	return *v.latest.Load()
 }

@@ -31,7 +31,7 @@ func followRestore(cluster *config.Cluster, identity config.Identity) func() con
 	if identity.Role == config.RoleGateway {
 		current, err := reload.New(func() (*config.Cluster, error) { return config.Load(cluster.Directory) })
 		if err == nil {
-			return func() config.Restore { return current.Get().Restore }
+			return func() config.Restore { return current.Peek().Restore }
 		}
 	}
 	restore := cluster.Restore

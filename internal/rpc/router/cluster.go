@@ -27,14 +27,13 @@ func Connect(cluster *config.Cluster, network *mtls.Network, options Options) *R
 		id, _ := brokerIDs.Load(address)
 		return network.DialBroker(ctx, config.Node{ID: id.(uint16), Address: address}, wire.BatchProtocol)
 	}
-	if network.Identity.Role == config.RoleGateway {
-		options.getGenerations = followGenerations(cluster)
-	}
+	// listed is the configuration whose addresses take precedence. followBrokers and followRestore run under Router.metadataMutex.
+	listed := cluster
 	options.followBrokers = func(r *Router, brokers []wire.BrokerAddress) {
 		network.SetBrokerAddresses(brokers)
 		var addresses []string
 		for _, broker := range brokers {
-			node := ResolveBroker(cluster, broker)
+			node := ResolveBroker(listed, broker)
 			brokerIDs.Store(node.Address, node.ID)
 			addresses = append(addresses, node.Address)
 		}
@@ -42,20 +41,34 @@ func Connect(cluster *config.Cluster, network *mtls.Network, options Options) *R
 			r.SetAddresses(addresses)
 		}
 	}
+	if current := followConfiguration(cluster, network.Identity); current != nil {
+		options.getGenerations = func() (restore, override uint16) {
+			loaded := current.Peek()
+			return loaded.Restore.Generation, loaded.OverrideGeneration
+		}
+		options.followRestore = func(r *Router) {
+			if loaded := current.Peek(); loaded.Restore != listed.Restore {
+				// A restore may have moved every broker, and then none of the known ones can tell the new addresses.
+				var brokers []wire.BrokerAddress
+				for _, node := range loaded.Brokers {
+					brokers = append(brokers, wire.BrokerAddress{ID: node.ID, Address: node.Address})
+				}
+				listed = loaded
+				options.followBrokers(r, brokers)
+			}
+		}
+	}
 	return New(options)
 }
 
-// followGenerations returns Options.getGenerations for a gateway, the only node that keeps running
-// through a restore. It returns nil if cluster has no readable configuration file.
-func followGenerations(cluster *config.Cluster) func() (restore, override uint16) {
-	current, err := reload.New(func() (*config.Cluster, error) { return config.Load(cluster.Directory) })
-	if err != nil {
+// followConfiguration returns the configuration file of a gateway, the only node that keeps running
+// through a restore. It returns nil for a broker, or if cluster has no readable file.
+func followConfiguration(cluster *config.Cluster, identity config.Identity) *reload.Value[*config.Cluster] {
+	if identity.Role != config.RoleGateway {
 		return nil
 	}
-	return func() (restore, override uint16) {
-		loaded := current.Get()
-		return loaded.Restore.Generation, loaded.OverrideGeneration
-	}
+	current, _ := reload.New(func() (*config.Cluster, error) { return config.Load(cluster.Directory) }) // It is nil after an error.
+	return current
 }
 
 // ResolveBroker returns the node to dial for broker. The configuration file

@@ -114,6 +114,9 @@ func (r *Router) pollMetadata() {
 func (r *Router) updateMetadata() {
 	r.metadataMutex.Lock()
 	defer r.metadataMutex.Unlock()
+	if r.options.followRestore != nil {
+		r.options.followRestore(r)
+	}
 	metadata := r.selectMetadata()
 	if metadata == nil || metadata == r.metadata.Load() {
 		return

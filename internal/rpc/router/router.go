@@ -71,6 +71,8 @@ type Options struct {
 	followBrokers func(*Router, []wire.BrokerAddress)
 	// getGenerations, if set, returns Restore.Generation and OverrideGeneration of the node's configuration.
 	getGenerations func() (restore, override uint16)
+	// followRestore, if set, is called before each choice of the metadata.
+	followRestore func(*Router)
 }
 
 // Reply is the answer to the request that was submitted with Tag. Message has

@@ -18,6 +18,8 @@ type catalog struct {
 	Segments []catalogSegment `json:"segments"`
 	// Indexed is the state up to which every closed segment is listed.
 	Indexed Cursor `json:"indexed"`
+	// LedgerVersion is that of the state Indexed, or 0 in a catalog of an earlier release.
+	LedgerVersion uint16 `json:"ledger_version,omitempty"`
 	// Fetched is the state up to which the files and notes have been fetched, or nil in a catalog of release 0.3 or 0.4.
 	Fetched *Cursor `json:"fetched,omitempty"`
 	// FileRevisions counts, by name, the writes of each mutableFile. It is replaced, never modified.

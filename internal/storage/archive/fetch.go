@@ -180,7 +180,7 @@ func (w *Writer) startTimeline(ctx context.Context, source Source, shard *shardA
 		outline, err = w.readOutline(shard, file)
 	}
 	if err == nil && !next.followsRollback {
-		next.followsRollback, err = w.checkFork(shard, file.Position, outline.catalog)
+		next.followsRollback, err = w.checkFork(shard, file.Position, outline)
 	}
 	if err == nil {
 		// A restore starts from the last listed snapshot, and would credit the deposits of a missing spill again.
@@ -204,6 +204,8 @@ func (w *Writer) startTimeline(ctx context.Context, source Source, shard *shardA
 type snapshotOutline struct {
 	catalog history.Catalog
 	spills  []ledger.Spill
+	// version is that of the ledger.
+	version uint16
 }
 
 // readOutline loads one snapshot at a time, since each takes the memory of its shard.
@@ -214,5 +216,5 @@ func (w *Writer) readOutline(shard *shardArchive, file snapshotFile) (snapshotOu
 	if err := file.read(recorder.Restore); err != nil {
 		return snapshotOutline{}, err
 	}
-	return snapshotOutline{recorder.GetCatalog(), recorder.Ledger.ListSpills()}, nil
+	return snapshotOutline{recorder.GetCatalog(), recorder.Ledger.ListSpills(), recorder.Ledger.Version()}, nil
 }

@@ -1,8 +1,10 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 )
@@ -18,4 +20,13 @@ func TestRestoreLeavesNoCreditWithoutAPayer(t *testing.T) {
 		violation = fmt.Errorf("the accounts hold %d, of %d deposited", held, payerFunds)
 	}
 	testutil.ExpectBug(t, "K15", violation)
+}
+
+func TestStoppedBackupNoticesARollbackBeforeTheUpgrade(t *testing.T) {
+	var violation error
+	if err := fetchAfterRollback(t, (*testCluster).upgradeShards, func(*testCluster) {}, time.Minute); !errors.Is(err, ErrRolledBack) {
+		testutil.RequireNoError(t, err)
+		violation = errors.New("the backup follows shards of an earlier ledger version that were rolled back and have passed its entry counts since")
+	}
+	testutil.ExpectBug(t, "K77", violation)
 }

@@ -36,15 +36,19 @@ func (w *Writer) checkRollback(shard *shardArchive, position ledger.Position, is
 		ErrRolledBack, position.EntryCount, position.Generation, end.EntryCount, generation))
 }
 
-// checkFork is checkRollback for the catalog of a snapshot, whose shard may have passed the archive's entry count since a rollback.
+// checkFork is checkRollback for the outline of a snapshot, whose shard may have passed the archive's entry count since a rollback.
 // The restart after a rollback starts a segment of the history. The segment with the archive's last entry count then
-// begins at a time after that entry, and with another first entry than the archive has.
-func (w *Writer) checkFork(shard *shardArchive, position ledger.Position, catalog history.Catalog) (isRollback bool, err error) {
+// begins with another entry than the archive has at that count.
+func (w *Writer) checkFork(shard *shardArchive, position ledger.Position, outline snapshotOutline) (isRollback bool, err error) {
 	last, end := shard.findReadableEnd()
 	if end.EntryCount == 0 || end.Generation != position.Generation {
 		return false, nil
 	}
-	segments := append(slices.Clip(catalog.Closed), catalog.Open)
+	// The disks from before an upgrade start no such segment, but a version never falls within one history.
+	if archived := shard.getCatalog(); archived.Indexed.Timeline == last.number && outline.version < archived.LedgerVersion {
+		return w.checkRollback(shard, position, true)
+	}
+	segments := append(slices.Clip(outline.catalog.Closed), outline.catalog.Open)
 	index := slices.IndexFunc(segments, func(segment history.Segment) bool {
 		return segment.Start.EntryCount < end.EntryCount && end.EntryCount <= segment.End.EntryCount
 	})
@@ -54,7 +58,7 @@ func (w *Writer) checkFork(shard *shardArchive, position ledger.Position, catalo
 	// The first comparison is exact. Retention, a gap or damage may have left only the second, which a clock that steps back could mislead.
 	segment, isFork := segments[index], false
 	if firstMillis, found := last.findEntryTime(segment.Start.EntryCount + 1); found {
-		isFork = segment.StartMillis > firstMillis
+		isFork = segment.StartMillis != firstMillis
 	} else if endMillis, found := w.findEndTime(shard, last, end); found {
 		isFork = segment.StartMillis > endMillis+history.MaxTimeStep.Milliseconds()
 	}

@@ -111,3 +111,30 @@ func TestAuditCrossesAnAbandonedRestore(t *testing.T) {
 		}
 	}
 }
+
+// fetchAfterRollback returns the result of a backup that was stopped while c was rolled back, and had passed its entry counts.
+// The disks are copied between the calls of beforeCopy and afterCopy, and restart after pause.
+func fetchAfterRollback(t *testing.T, beforeCopy, afterCopy func(*testCluster), pause time.Duration) (err error) {
+	c, directory := newTestCluster(t, 1), t.TempDir()
+	beforeCopy(c)
+	c.runForDuration(10, 10*time.Millisecond)
+	rollBack := c.captureDisks()
+	afterCopy(c)
+	c.runForDuration(10, 10*time.Millisecond)
+	c.backUp(directory)
+	rollBack()
+	c.now = c.now.Add(pause)
+	c.runForDuration(100, 10*time.Millisecond)
+	c.updateArchive(directory, func(writer *Writer) { err = writer.Fetch(t.Context(), c) })
+	return err
+}
+
+func TestStoppedBackupNoticesARollbackOfTheVersionOrTheClocks(t *testing.T) {
+	if err := fetchAfterRollback(t, (*testCluster).upgradeShards, (*testCluster).upgradeToLatest, time.Minute); !errors.Is(err, ErrRolledBack) {
+		t.Errorf("after a return to the disks from before the upgrade, Fetch returned %v", err)
+	}
+	advanceClocks := func(c *testCluster) { c.now = c.now.Add(30 * time.Minute) }
+	if err := fetchAfterRollback(t, (*testCluster).upgradeToLatest, advanceClocks, -29*time.Minute); !errors.Is(err, ErrRolledBack) {
+		t.Errorf("after a rollback with corrected clocks, Fetch returned %v", err)
+	}
+}

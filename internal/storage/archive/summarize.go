@@ -225,8 +225,8 @@ func (i *indexer) storeCatalog() error {
 	if i.fetched.isAfter(*content.Fetched) {
 		content.Fetched = new(i.fetched)
 	}
-	if i.cursor.isAfter(content.Indexed) {
-		content.Indexed = i.cursor
+	if !content.Indexed.isAfter(i.cursor) {
+		content.Indexed, content.LedgerVersion = i.cursor, i.state.Version()
 	}
 	for index := range content.Segments {
 		content.Segments[index].AwaitsNotes = i.awaitsNotes[content.Segments[index].Segment]

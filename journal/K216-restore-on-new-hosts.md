@@ -1,0 +1,7 @@
+# K216: running gateways never reached a cluster restored on new hosts
+
+A tester, which is a model, lost all broker hosts and followed the manual's restore with new addresses. A running gateway received its bundle, and answered 503 until it was restarted.
+
+A gateway reloaded only the table `[restore]`, and learned addresses only from a broker that it reached. It now takes the `[[brokers]]` of its file whenever that names another restore.
+
+`TestGatewayFollowsARestoreOnNewHosts` shows it with real processes, and the tester's script passes.

@@ -1,0 +1,7 @@
+# K217: a blocked read of `chunkpay.toml` stopped a gateway's ledger traffic
+
+A tester, which is a model, found this regression of the fix of [K70](K70-disk-from-before-a-restore.md). When reads of the file blocked, as on a hung network file system, the gateway had no shard within 3 s.
+
+Each read from a broker compared the restore with the file's, and once a second that loaded the file under a lock. The gateway now loads it in the background, and uses the last content meanwhile. A new restore thus takes effect up to a second later.
+
+`TestPeekDoesNotWaitForALoad` covers the loading, and the tester's script passes.
