@@ -17,4 +17,10 @@ If a second correction has to wait for a later chain, all open chains count as e
 The first version of the fix also overcharged in 9 of 1,500 seeds of the model. With two waiting corrections, the first one's shortfall was entered in the billing history while the second still seemed to await its
 amount, so that amount counted as used twice. Shortfalls are now entered after all lots are final. `TestChargebacksOfAllDepositsLeaveEarningsLessUse` found 13 such accounts in 100,000.
 
-**Tests.** `TestWaitingCorrectionTakesNoLaterDeposit`, for each class and with a later chain, and `TestSecondCorrectionAwaitsTheChainOfALaterDeposit`.
+A tester of the fix, which is a model, found that it made a later expiring gift permanent: the tokens were the correction's shortfall, and also lowered the gift. They now count once.
+
+**What remains.** That tester also showed two cases in which a later deposit still pays. The chain may hold earnings beside the corrected deposit, and the correction then takes their refund. Or a second correction has made
+all chains earlier. The refund limit was the attempt that needs no new state. An exact fix needs the deposits and the escrow that precede each lot, where an account has one counter and one tag.
+The account loses at most what it had spent of the corrected deposit. `TestCorrectionTakesNoRefundOfEarningsAfterALaterDeposit` and `TestFirstOfTwoWaitingCorrectionsTakesNoRefundOfALaterChain` are expected to fail.
+
+**Tests.** `TestGiftAfterAWaitingCorrectionStillExpires`, `TestWaitingCorrectionTakesNoLaterDeposit`, for each class and with a later chain, and `TestSecondCorrectionAwaitsTheChainOfALaterDeposit`.

@@ -187,6 +187,10 @@ func (s *Shard) recordSettlement(row *accountRow, record *escrowRecord, consumed
 	}
 	refund, isLater := s.chargeSettledChain(row, funds, record, consumed)
 	if record.class == payword.Promo {
+		if s.version >= op.Version4 && !isLater {
+			// Tokens that become a correction's shortfall have not also used an expiring deposit.
+			consumed -= min(consumed, max(0, s.sumAwaitedAmounts(funds, record.class)-refund-s.readEarlierEscrow(row, funds, record.class)))
+		}
 		s.reduceExpiringLots(funds, consumed, func(lot *lot) bool { return !isLater || lot.isDue == 0 && !s.isOverdue(lot) })
 	}
 	return refund

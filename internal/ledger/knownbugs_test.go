@@ -103,3 +103,61 @@ func TestChargebackOfADepositFromVersion3IsExactInBothOrders(t *testing.T) {
 	expectEqual(t, "hash of the state in the second order", states[1], states[0])
 	testutil.ExpectBug(t, "K145", violation)
 }
+
+func compareTotal(a *oracleAccount, expected int64) error {
+	if balance := a.getBalance(a.account); computeTotal(balance)+balance.Promo != expected {
+		return fmt.Errorf("balance is %+v, expected a total of %d", balance, expected)
+	}
+	return nil
+}
+
+func TestCorrectionTakesNoRefundOfEarningsAfterALaterDeposit(t *testing.T) {
+	a := newOracleAccount(newOracleFixture(t), 100)
+	a.fundAccount(a.account, payword.Cash, 100)
+	terms := a.escrowAmount(100, 2)
+	a.adjustDeposits(payword.Cash, -100)
+	a.fundAccount(a.account, payword.Cash, 500)
+	a.redeemChain(terms, 1, true)
+	testutil.ExpectBug(t, "K185", compareTotal(a, 600))
+}
+
+func TestFirstOfTwoWaitingCorrectionsTakesNoRefundOfALaterChain(t *testing.T) {
+	a := newOracleAccount(newOracleFixture(t), 0)
+	a.fundAccount(a.account, payword.Cash, 100)
+	used := a.escrowAmount(100, 1)
+	a.adjustDeposits(payword.Cash, -100)
+	a.fundAccount(a.account, payword.Cash, 500)
+	refunded := a.escrowAmount(500, 1)
+	a.adjustDeposits(payword.Cash, -400)
+	a.redeemChain(refunded, 0, true)
+	a.redeemChain(used, 1, true)
+	testutil.ExpectBug(t, "K185", compareTotal(a, 100))
+}
+
+func TestSecondExpiryLetsNoExpiredPromoPayForALaterChain(t *testing.T) {
+	a := newOracleAccount(newOracleFixture(t), 0)
+	a.fundAccount(a.account, payword.Promo, 10_000)
+	var chains []payword.Terms
+	for _, amount := range []int64{400, 1} {
+		a.applyOperation(&op.DepositExpiring{Account: a.account, Reference: a.makeReference(), Amount: amount, ExpiresAt: a.now.Unix() + 2})
+		chains, a.now = append(chains, a.escrowAmount(400, 1)), a.now.Add(2*time.Second)
+		a.expirePromo()
+	}
+	a.redeemChain(chains[1], 1, true)
+	a.redeemChain(chains[0], 0, true)
+	testutil.ExpectBug(t, "K214", compareTotal(a, 9601))
+}
+
+func TestChargebackTakesNothingThatVersion3CorrectedInDebt(t *testing.T) {
+	f := newFixture(t, 1)
+	f.applyBatch(0, func(b *Batch) { b.Append(&op.Upgrade{Version: op.Version3}) })
+	a := newOracleAccount(f, 0)
+	first, second := a.depositDisputable(payword.Cash, 1200), a.depositDisputable(payword.Cash, 400)
+	terms := a.escrowAmount(1200, 1)
+	a.applyOperation(first)
+	a.adjustDeposits(payword.Cash, -400)
+	a.redeemChain(terms, 0, true)
+	f.upgradeShards()
+	a.applyOperation(second)
+	testutil.ExpectBug(t, "K215", compareTotal(a, 0))
+}

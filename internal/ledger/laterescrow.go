@@ -91,12 +91,7 @@ func (s *Shard) chargeSettledChain(row *accountRow, funds *funds, record *escrow
 		return 0, true
 	}
 	if later != nil && later.use > 0 {
-		var awaited int64
-		for _, lotRow := range s.listLots(funds, class) {
-			if lotRow.value.cause != causeExpiry {
-				awaited += lotRow.value.remaining
-			}
-		}
+		awaited := s.sumAwaitedAmounts(funds, class)
 		unclaimed := max(0, funds.getDeposits(&row.value, class)-awaited-s.readChargedBack(row, class))
 		if moved := min(later.use, consumed-unclaimed); awaited > 0 && moved > 0 {
 			later.use, consumed = later.use-moved, consumed-moved
@@ -104,6 +99,16 @@ func (s *Shard) chargeSettledChain(row *accountRow, funds *funds, record *escrow
 	}
 	funds.addDeposits(class, -consumed)
 	return record.value() - consumed, false
+}
+
+// sumAwaitedAmounts returns the remainders of the corrections and chargebacks of class.
+func (s *Shard) sumAwaitedAmounts(funds *funds, class payword.Class) (sum int64) {
+	for _, lotRow := range s.listLots(funds, class) {
+		if lotRow.value.cause != causeExpiry {
+			sum += lotRow.value.remaining
+		}
+	}
+	return sum
 }
 
 // prepareDueLot runs before a further lot of class becomes due as of dueAt, in Unix seconds, for which all use and the chains before then are earlier.

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
@@ -104,4 +105,17 @@ func TestChargebacksOfAllDepositsLeaveEarningsLessUse(t *testing.T) {
 			t.Errorf("%q with earnings of %d left %d, expected %d", trace, account.initialEarnings, total, expected)
 		}
 	})
+}
+
+func TestGiftAfterAWaitingCorrectionStillExpires(t *testing.T) {
+	a := newOracleAccount(newOracleFixture(t), 0)
+	a.fundAccount(a.account, payword.Promo, 100)
+	terms := a.escrowAmount(50, 2)
+	a.adjustDeposits(payword.Promo, -100)
+	a.applyOperation(&op.DepositExpiring{Account: a.account, Reference: a.makeReference(), Amount: 100, ExpiresAt: a.now.Unix() + 1})
+	a.redeemChain(terms, 1, true)
+	expectEqual(t, "promo before the expiry", a.getBalance(a.account).Promo, 100)
+	a.now = a.now.Add(time.Second)
+	a.expirePromo()
+	expectEqual(t, "promo after the expiry", a.getBalance(a.account).Promo, 0)
 }

@@ -102,7 +102,7 @@ func (s *simulation) checkEvent(event *Event) {
 			delete(s.finance.laterPromoChains, event.Chain)
 			s.useExpiringDeposits(event.Account, event.Amount, s.now.Unix())
 		} else if class == payword.Promo {
-			s.useExpiringDeposits(event.Account, event.Amount, 0)
+			s.useExpiringDeposits(event.Account, max(0, event.Amount-s.computePromoShortfall(event)), 0)
 		}
 		*earnings = min(*earnings, *holdings)
 	case EventPromoExpired:

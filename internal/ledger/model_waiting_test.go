@@ -75,3 +75,19 @@ func (s *simulation) computeReservedDeposits(account payword.AccountID, class pa
 	}
 	return max(awaited, escrow)
 }
+
+// computePromoShortfall returns what the adjustments of promo await beyond the refund of settled and the escrow of the other earlier chains.
+func (s *simulation) computePromoShortfall(settled *Event) int64 {
+	shortfall := -settled.Refund
+	for _, reclaim := range s.finance.openReclaims[settled.Account] {
+		if reclaim.class == payword.Promo && reclaim.expiresAt == 0 {
+			shortfall += reclaim.remaining
+		}
+	}
+	for id, opened := range s.finance.openChains {
+		if _, isLater := s.finance.laterPromoChains[id]; !isLater && opened.Account == settled.Account && opened.Class == payword.Promo {
+			shortfall -= opened.Amount
+		}
+	}
+	return max(0, shortfall)
+}
