@@ -39,7 +39,7 @@ func (s *Store) GetCopy() Copy {
 	return Copy{Stamp: settings.Stamp, Record: settings.record, IsConfirmed: confirmedAt != nil && time.Since(*confirmedAt) < maxConfirmationAge}
 }
 
-// IsCurrent reports whether the broker has looked for newer settings since its start or its last pause.
+// IsCurrent reports whether the broker has looked for newer settings since its start, its last pause or its last isolation.
 func (s *Store) IsCurrent() bool {
 	checkedAt := s.checkedAt.Load()
 	return checkedAt != nil && time.Since(*checkedAt) < maxCheckAge
@@ -68,8 +68,13 @@ func (s *Store) searchOtherCopies(ctx context.Context, fallback *fallbackState, 
 		return
 	}
 	fallback.searchedAt = time.Now()
-	isChecked := s.IsCurrent() || time.Since(fallback.idleSince) >= startupDelay
-	for _, other := range s.ReadCopies(ctx) {
+	// A broker that leads no shard may be cut off, and may lead one again before its next poll.
+	isLeader, copies := s.IsLeader(), s.ReadCopies(ctx)
+	if !isLeader && len(copies) == 0 {
+		s.checkedAt.Store(nil)
+	}
+	isChecked := isLeader && (s.IsCurrent() || time.Since(fallback.idleSince) >= startupDelay)
+	for _, other := range copies {
 		if (len(other.Record) > 0 || other.IsConfirmed) && s.Activate(other.Stamp, other.Record) == nil {
 			isChecked = isChecked || other.IsConfirmed
 		}

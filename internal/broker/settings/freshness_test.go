@@ -65,6 +65,13 @@ func TestBrokerThatCannotReadTheSettingsUsesNoReplacedPrice(t *testing.T) {
 		copies = []Copy{buildCopy(300)}
 		copies[0].IsConfirmed = true
 		requirePrice("that another broker has confirmed", 1, 300)
+		copies = nil
+		requirePrice("while it reaches no broker", 1, 0)
+		copies = []Copy{buildCopy(400)}
+		copies[0].IsConfirmed = true
+		requirePrice("after that partition", 1, 400)
+		copies[0].IsConfirmed = false
+		requirePrice("after a long time in a minority", 2*int(maxCheckAge/pollInterval), 0)
 	})
 }
 
