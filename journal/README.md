@@ -337,6 +337,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K190: a steering server could get a host past `watch` in another JSON type](K190-steering-field-types.md)
 - [K191: a seeder abandoned a premiere if its ticket was late](K191-premiere-after-a-ticket-timeout.md)
 - [K195: A late copy of an override, or of a gateway host's removal, took effect](K195-late-override.md)
+- [K196: The admin API accepted a removed broker's ID, and settings without a member](K196-admin-api-accepts-used-id.md)
 - [K202: a slow or corrected clock made gateways ignore a freeze](K202-frozen-page-order.md)
 - [K203: a broker with an unconfirmed clock took its shards back every 10 s](K203-unconfirmed-broker-retakes-shards.md)
 - [K204: one gateway with a wrong clock stopped all new logins](K204-gateway-with-wrong-clock.md)
@@ -360,3 +361,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K212: `reconcile --since` counted a repeated deposit as a match](K212-reconcile-since-hides-a-repeat.md)
 - [K216: running gateways never reached a cluster restored on new hosts](K216-restore-on-new-hosts.md)
 - [K217: a blocked read of `chunkpay.toml` stopped a gateway's ledger traffic](K217-blocked-configuration-file.md)
+- [K214: A second expiry lets expired promo pay for later chains](K214-second-expiry.md)
+- [K215: A chargeback takes what release 0.4.0 corrected during a debt](K215-correction-of-a-debtor-before-the-upgrade.md)

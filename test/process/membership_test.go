@@ -16,6 +16,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/load/cluster"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -129,4 +130,21 @@ func TestBrokerChangeThatWasDelayedAfterItsStartUndoesNoLaterOne(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	response.Body.Close()
 	testutil.RequireEqual(t, "draining", testutil.Must(testutil.Must(h.admin.GetBestStatus(h.ctx)).FindBroker(hungID)).Draining, false)
+}
+
+func TestAdminAPIRefusesAnOmittedMemberAndAUsedID(t *testing.T) {
+	t.Parallel()
+	h := startOneShard(t)
+	_, err := h.admin.UpdateSettings(h.ctx, func(settings *admin.Settings) { settings.Brokers = settings.Brokers[:2] })
+	requireCode(t, err, protocol.CodeInvalidArgument)
+
+	change := admin.BrokerChange{Address: "127.0.0.1:1", Member: admin.Member{Spare: true}}
+	testutil.RequireNoError(t, h.admin.SetBroker(h.ctx, 9, change))
+	testutil.RequireNoError(t, h.admin.RemoveBroker(h.ctx, 9))
+	requireCode(t, h.admin.SetBroker(h.ctx, 9, change), protocol.CodeConflict)
+	_, err = h.admin.UpdateSettings(h.ctx, func(settings *admin.Settings) {
+		settings.Brokers = append(settings.Brokers, wire.BrokerAddress{ID: 9, Address: change.Address})
+	})
+	requireCode(t, err, protocol.CodeConflict)
+	testutil.RequireNoError(t, h.admin.SetBroker(h.ctx, 10, change))
 }

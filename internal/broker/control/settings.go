@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/broker/settings"
 	"github.com/novellastream/chunkpay/internal/config/auth"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/protocol"
@@ -25,11 +26,25 @@ func (c *Service) GetSettings(ctx context.Context) (*admin.Settings, *protocol.E
 // ReplaceSettings implements adminserver.Backend.
 func (c *Service) ReplaceSettings(ctx context.Context, next admin.SettingsRequest) (*admin.Settings, *protocol.Error) {
 	next.RolloutLimit = nil
-	stored, failure := c.Settings.Replace(ctx, next, c.gateways.getOrder, c.checkKeyChange)
+	stored, failure := c.Settings.Replace(ctx, next, c.gateways.getOrder, c.checkSettingsChange)
 	if stored != nil {
 		stored.RolloutLimit = c.findRolloutLimit(stored)
 	}
 	return stored, failure
+}
+
+// checkSettingsChange also refuses to omit the address of a member, which no gateway would then dial.
+func (c *Service) checkSettingsChange(ctx context.Context, current, next *admin.Settings) *protocol.Error {
+	for _, id := range settings.ListOmittedBrokers(current, next) {
+		leader, failure := c.readMembers(ctx)
+		if failure != nil {
+			return failure
+		}
+		if findMember(leader.Members, id) != nil {
+			return protocol.Errorf(protocol.CodeInvalidArgument, "brokers omits broker %d, which is a member; drain and remove it instead", id)
+		}
+	}
+	return c.checkKeyChange(ctx, current, next)
 }
 
 // GetRolloutOrder returns the latest signed order that this broker has verified.

@@ -58,6 +58,8 @@ type storedSettings struct {
 	AwaitsKeyCheck bool `json:"awaits_key_check,omitempty"`
 	// ChangeIDs has the admin.SettingsRequest.ChangeID of the latest changes, oldest first.
 	ChangeIDs []string `json:"change_ids,omitempty"`
+	// RemovedBrokerIDs has the latest IDs that have left Brokers, oldest first.
+	RemovedBrokerIDs []uint16 `json:"removed_broker_ids,omitempty"`
 }
 
 // Active is an immutable version of the settings.
