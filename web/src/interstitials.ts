@@ -9,8 +9,6 @@ import { ChunkpayError } from "./types.js";
 
 /** The value is undefined unless it ends where every player ends it. The lookahead also finds a name inside a value. */
 const HLS_URI_PATTERN = /X-(?:ASSET-URI|ASSET-LIST|URI)(?![\w-])(?:(?==(?:"([^"]*)"|([^",]*))(?:,|\s*$))|)/g;
-/** A parser of DASH skips the text before the first element, so it may read markup in an HLS playlist. */
-const MPD_MARKUP_PATTERN = /<[^\s<>]*(?:Event|Patch)/;
 /** The start of a URI whose host no variable, character reference or difference between URL parsers can change. */
 const PLAIN_URI_PATTERN = /^(?:(?:https?:)?\/\/[\w.:[\]-]+|\/?[\w.~%=+-]+)(?:[/?]|$)/i;
 /** Like HLS_URI_PATTERN, for the CSS of an overlay. */
@@ -61,9 +59,9 @@ export function removeUnlistedInterstitials(
   return { text: /^\s*#EXTM3U/.test(text) ? filterHls(text, checkUris) : filterMpd(text, checkUris), removedUris };
 }
 
-function filterHls(text: string, checkUris: UriCheck): string | undefined {
-  if (MPD_MARKUP_PATTERN.test(text)) return undefined;
-  return text.replace(/[^\r\n]+/g, (line) => {
+function filterHls(text: string, checkUris: UriCheck): string {
+  // A parser of DASH skips the text before the first element, so the playlist must have none. A URL has the same escape.
+  return text.replace(/</g, "%3C").replace(/[^\r\n]+/g, (line) => {
     const uris: string[] = [];
     if (/^\s*#.*[:,]\s*URI=/.test(line) && !URI_TAG_PATTERN.test(line)) return "";
     if (line.includes("DATERANGE")) {

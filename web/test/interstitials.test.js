@@ -41,3 +41,8 @@ test("only a known tag keeps the attribute URI", () => {
   const text = `${kept}#EXT-X-NEXT:ID=1,URI="https://other.invalid/a.mp4"`;
   assert.equal(removeUnlistedInterstitials(text, "https://cdn.invalid/", []).text, kept);
 });
+
+test("a text with the header of HLS keeps no markup that a parser of DASH could read", () => {
+  const text = '#EXTM3U\n<MPD><SupplementalProperty value="https://other.invalid/a.mp4"/></MPD>';
+  assert.doesNotMatch(removeUnlistedInterstitials(text, "https://cdn.invalid/main.mpd", []).text, /</);
+});
