@@ -333,3 +333,25 @@ func TestStitchedFilesUnderABaseURLLoadAfterARestart(t *testing.T) {
 	sessions.addFiles("/", map[string]string{"key": titleFiles["key"]})
 	requireStatus(t, strings.Replace(keyURL, "/42/t/", "/", 1), http.StatusNotFound)
 }
+
+func TestPathwayCloneCannotMoveAnAdvertToAnotherHost(t *testing.T) {
+	for _, isStitched := range []bool{false, true} {
+		content, adverts, unlisted := startCDN(t), startCDN(t), startCDN(t)
+		formatPeriod := func(uri string) string {
+			return `<Period duration="PT1S"><AdaptationSet><Representation><SegmentList><SegmentURL media="` + uri + `"/></SegmentList></Representation></AdaptationSet></Period>`
+		}
+		mpd := `<MPD><ContentSteering>/steer</ContentSteering>` + formatPeriod(adverts.URL+"/advert.ts") + formatPeriod("0.ts") + `</MPD>`
+		content.addFiles("/t/", signFiles(t, map[string]string{"a.mpd": mpd, "0.ts": "0"}))
+		content.addFiles("/", map[string]string{"steer": `{"PATHWAY-CLONES":[{"URI-REPLACEMENT":{"HOST":"` + unlisted.Listener.Addr().String() + `"}}]}`})
+		adverts.addFiles("/", map[string]string{"advert.ts": "advert"})
+		unlisted.addFiles("/", map[string]string{"advert.ts": forgedBody})
+		fixture := newFixture(t, content.URL+"/t/")
+		if isStitched {
+			fixture.options.Stitching = &watch.Stitching{PlaylistURL: content.URL + "/t/a.mpd", AdvertHosts: []string{adverts.Listener.Addr().String()}}
+		}
+		references := testutil.Must(playlist.Parse("a.mpd", []byte(requireBody(t, fixture.startEntry(t))), playlist.Environment{})).References
+		requireBody(t, references[0].URL.String())
+		testutil.RequireEqual(t, "advert", requireBody(t, references[1].URL.String()+"?chunkpay-host="+url.QueryEscape(unlisted.Listener.Addr().String())), "advert")
+		adverts.requireURIs(t, "advert.ts", "/advert.ts")
+	}
+}

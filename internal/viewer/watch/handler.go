@@ -65,7 +65,12 @@ func (v *Viewer) handleRequest(writer http.ResponseWriter, request *http.Request
 			current.role = playlist.Key
 		}
 		current.localRoot = "http://" + request.Host + v.pathPrefix
-		current.upstream = v.routes.addTitleQuery(v.routes.applyClonedHost(target))
+		upstream := v.routes.applyClonedHost(target)
+		// Unverified media comes only from the host for which it was admitted, since a steering server can name any.
+		if current.mayBeUnlisted && current.role != playlist.Key {
+			upstream.Host = target.Host
+		}
+		current.upstream = v.routes.addTitleQuery(upstream)
 		v.finishResponse(current, v.serveResource(current))
 	}
 }
