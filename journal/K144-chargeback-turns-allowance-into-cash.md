@@ -13,4 +13,8 @@ arrived before the refund repaid that debt, and the refund was then cash.
 
 **Cost.** The result has such cash in `pending` and not in `amount`. The changelog gives that upgrade step.
 
+**What remains.** A tester of this fix, which is a model, showed the same exchange across classes. If the deposit is spent and the other class is in escrow, the chargeback records debt, which a deposit of
+either class repays before the refund. A lot has one class and one reference, so waiting for both needs two lots for one chargeback. There was no time to build and test that.
+`TestChargebackOfAllowanceExchangesNoLaterTopUpForCashInEscrow` is expected to fail.
+
 **Tests.** `TestChargebackOfCashInEscrowTakesAllowanceOnlyForRedeemedTokens` and `TestAllowanceAfterAChargebackOfEscrowedCashStaysAllowance`.

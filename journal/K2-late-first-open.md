@@ -10,6 +10,8 @@
 
 **What remains.** The request carries no expiry and memory is finite, so names are kept for at least 24 hours, up to 262,144 on a shard. A still later copy opens chains that are funded, and refunded at their seal.
 
+Every finite table has such a limit. Only a date in the request would remove it, which the clients of 0.4.0 do not send, or a row on disk for every session that ever was, which a flood of opens could grow without bound.
+
 **Cost.** About 30 bytes for each name, and one lookup and one insertion for each client-named session.
 
 **Test.** `TestLateCopyOfAFirstOpenStartsNoEndedSession`.

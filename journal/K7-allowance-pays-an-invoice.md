@@ -14,6 +14,9 @@ although its bill amount is 0. In the same way, 90% of an expiring gift outlives
 | Let earnings from a gift expire with it | It takes acknowledged credit from an honest uploader |
 | Refuse earnings that come back to their payer | A third account defeats it, and honest peers do pay each other |
 
+A second look at the cap by a set bill amount confirmed its row: the tester's script sets none, so it would still pay 81%. No rule of the ledger can close this, because two honest neighbours
+who serve each other send exactly the same requests, and their earnings must pay invoices.
+
 Billing already chooses the amount of each row, so it can offer only the part of an invoice that earnings may pay. The fees make each round a loss, and `chunkpay rings` reports such groups.
 
 `TestAllowanceThatReturnsThroughASecondAccountPaysNoInvoice` shows what remains, and is expected to fail.

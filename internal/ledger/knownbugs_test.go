@@ -161,3 +161,19 @@ func TestChargebackTakesNothingThatVersion3CorrectedInDebt(t *testing.T) {
 	a.applyOperation(second)
 	testutil.ExpectBug(t, "K215", compareTotal(a, 0))
 }
+
+func TestChargebackOfAllowanceExchangesNoLaterTopUpForCashInEscrow(t *testing.T) {
+	a := newOracleAccount(newOracleFixture(t), 0)
+	chargeback := a.depositDisputable(payword.Allowance, 100)
+	a.sendStep(billingStep{"use", payword.Allowance, 100})
+	a.fundAccount(a.account, payword.Cash, 100)
+	terms := a.escrowAmount(100, 1)
+	a.applyOperation(chargeback)
+	a.fundAccount(a.account, payword.Allowance, 100)
+	a.redeemChain(terms, 0, true)
+	var violation error
+	if balance := a.getBalance(a.account); balance != (protocol.Balance{Allowance: 100}) {
+		violation = fmt.Errorf("balance is %+v, expected an allowance of 100", balance)
+	}
+	testutil.ExpectBug(t, "K144", violation)
+}

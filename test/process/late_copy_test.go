@@ -95,7 +95,7 @@ func TestRequestWithoutACallIDThatArrivesAfterItsRepeatChangesNothing(t *testing
 		t.Helper()
 		const body = `{"items": [{"account": "viewer", "amount": %d, "class": "allowance", "reference": %q, "disputable": %t}]}`
 		requireStatus(http.StatusOK, http.MethodPost, "/v1/deposits", callID, fmt.Sprintf(body, level, reference, reference == "card"))
-		testutil.RequireEqual(t, "allowance", testutil.Must(h.admin.GetAccount(h.ctx, "viewer")).Balance.Allowance, expected)
+		testutil.RequireEqual(t, "allowance", testutil.Must(h.admin.GetAccount(h.ctx, "viewer")).Allowance, expected)
 	}
 	requireAllowance(0, "", "card", limit+1)
 	requireAllowance(limit, "", "transfer", limit)
