@@ -20,8 +20,10 @@ A first attempt waited for `[restore]` to fall in the gateway's file. The tester
 
 ## What remains
 
-A gateway whose file lacks `override_generation` still needs a restart. The manual now names the gateways in that step. To return to old copies of all disks, without a restore, keeps the generation, so
-running gateways should ignore the settings until the version catches up. That was read in the code, and not tested.
+A gateway whose file lacks `override_generation` still needs a restart. The manual now names the gateways in that step.
+Without that line, such a gateway sees exactly what it would if a majority of hosts from before a valid restore had booted, and it must not follow those. `TestGatewayWithAnUnchangedFileFollowsAnAbandonedRestore` is expected to fail.
+
+A return to old copies of all disks within one generation is covered by `TestMetadataThatNoBrokerHasYieldsToTheLeaderOfItsGeneration`.
 
 ## Tests
 
