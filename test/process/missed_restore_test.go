@@ -45,7 +45,8 @@ func (h *harness) postDeposit(token, account string) int {
 	connection := h.connectAdmin(0)
 	connection.token = token
 	connection.sendRequest(http.MethodPost, "/v1/deposits", account, `{"items": [{"account": "`+account+`", "amount": 500, "class": "cash", "reference": "`+account+`"}]}`)
-	response := testutil.Must(http.ReadResponse(bufio.NewReader(connection), nil))
+	response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+	testutil.RequireNoError(h.t, err)
 	response.Body.Close()
 	return response.StatusCode
 }
