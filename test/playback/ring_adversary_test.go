@@ -192,8 +192,8 @@ func testChargebackRingGainsLessThanItsDebt(t *testing.T, f *fixture) {
 	payer.expectWrite(protocol.CodeOK, func() ([]admin.Result, error) {
 		return f.admin.ChargeBack(t.Context(), []admin.Chargeback{{Account: payer.subject, Reference: payer.subject + "card"}})
 	})
-	payer.expectBalance(client.Balance{Escrow: escrow, Debt: earlyPrice + escrow})
-	// The held chain stays funded, and its refund repays debt.
+	payer.expectBalance(client.Balance{Escrow: escrow, Debt: earlyPrice})
+	// The held chain stays funded. The chargeback takes its refund, and what it has paid becomes debt.
 	heldChain.settleTokens(lateTokenCount)
 	debt, gain := f.computeValue(earlyTokenCount + lateTokenCount)
 	payer.expectBalance(client.Balance{Debt: debt})
