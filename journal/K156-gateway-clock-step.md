@@ -4,6 +4,6 @@ A tester, which is a model, found it in [the fix of K115](K115-frozen-page-dates
 
 That fix dated a page no later than its arrival, so the gateway's own clock ordered the pages. They are now ordered by the leaders' dates again, and the gateway's clock only decides whether a stored date may hide the next page.
 
-`TestPageIsAppliedAfterTheGatewaysClockHasSteppedBack` covers it, and the scripts of both bugs pass.
+The scripts of both bugs passed.
 
 [K202](K202-frozen-page-order.md) has replaced this fix and its test.

@@ -10,4 +10,4 @@ A former leader's page can still win if it arrives last and its clock is ahead b
 
 **Cost.** One more message of about 40 bytes for each page.
 
-**Test.** `TestPageIsIgnoredOnlyIfItsDateAndPositionAreEarlier` replaces the tests of K115 and K156, and has their cases. The three new scripts showed the bug before the fix. They and those of K115 and K156 now exit with 0.
+**Test.** `TestPageIsIgnoredOnlyIfItsDateAndPositionAreEarlier` replaces the tests of K115 and K156, and has their cases with positions. A reviewer (a model) showed that the old test fails without them: while a broker of 0.4.0 leads, K115 is as in that release. The three new scripts showed the bug before the fix. They and those of K115 and K156 now exit with 0.
