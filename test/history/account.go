@@ -49,7 +49,9 @@ type accountTotals struct {
 	earned int64
 	// invoiced is the part of earned that invoices have taken.
 	invoiced int64
-	// settled is the last settlement that a reply revealed. Settlement is
+	// maxPending bounds the cash that chargebacks still await from escrow. funds is already without it.
+	maxPending int64
+	// settled is the last settlement that a reply revealed, or a lower bound while cash is pending. Settlement is
 	// asynchronous, so it may advance between any two steps, but never reverts.
 	settled settlement
 }
@@ -102,7 +104,9 @@ func (s *accountState) applyOnce(o *Operation, totalStepCount int) (violation *V
 		}
 	default:
 		violation = s.checkBilling(o)
-		s.funds[o.Deposit.Class] += o.computeChange()
+		if s.funds[o.Deposit.Class] += o.computeChange(); o.Kind == KindChargeback {
+			s.maxPending += o.computeMaxPending()
+		}
 	}
 	return violation
 }
@@ -145,12 +149,18 @@ func (s *accountState) observeBalance(balance protocol.Balance, limit settlement
 		settled.refunded[class] = funds - s.funds[class]
 	}
 	settled.consumed = s.opened - balance.Escrow - settled.refunded.sum()
+	// Pending cash looks like a refund, and lies in escrow. The last settlement and limit narrow its range.
+	maxPending := max(0, min(s.maxPending, balance.Escrow, settled.refunded[payword.Cash]-s.settled.refunded[payword.Cash], limit.consumed-settled.consumed))
+	minPending := min(maxPending, max(0, s.settled.consumed-settled.consumed, settled.refunded[payword.Cash]-limit.refunded[payword.Cash]))
+	settled.refunded[payword.Cash] -= minPending
+	settled.consumed += minPending
 	if !s.settled.isWithin(settled) {
 		return newViolation(RuleBalance, "%+v implies the settlement %v, expected at least %v", balance, settled, s.settled)
 	}
 	if !settled.isWithin(limit) {
 		return newViolation(RuleSettlement, "%+v implies the settlement %v, expected at most %v", balance, settled, limit)
 	}
-	s.settled = settled
+	settled.refunded[payword.Cash] -= maxPending - minPending
+	s.settled, s.maxPending = settled, maxPending
 	return nil
 }
