@@ -99,6 +99,14 @@ func (n *connection) paceBacklog(replyTime time.Duration, now time.Time) {
 	}
 }
 
+// repeatProbe follows the end of an outage on link. If that began with a recent late refusal, its retry has
+// taken the place of the probe, and a reply during an outage does not allow speculative dials again.
+func (n *connection) repeatProbe(link *link, now time.Time) {
+	if now.Sub(link.probeAt) < maxProbeDelay && !n.env.isBacklogPaused(now) && !n.env.closing {
+		n.env.requests.startRequest(now.Add(drawJitteredDelay(maxProbeDelay, 0)), &protocol.GetBalance{}, new(Balance), func(Timing, *Error) {}).once = true
+	}
+}
+
 // queueDelayReader is implemented by a Conn that can read the statistics of its TCP.
 type queueDelayReader interface {
 	// readQueueDelay returns the excess of the smoothed round trip over the shortest, or 0.

@@ -53,7 +53,10 @@ func (n *connection) handleFrame(frame []byte, now time.Time) error {
 func (n *connection) handleMessage(message protocol.RawMessage, now time.Time) error {
 	if request := n.env.requests.findRequest(message.RequestID()); request != nil {
 		link, sentAt := n.link, request.attemptAt
-		link.outage.recordReply(request, sentAt, n.handleReply(request, message, now), now)
+		hadOutage := link.outage.lastRequest != nil
+		if link.outage.recordReply(request, sentAt, n.handleReply(request, message, now), now); hadOutage && link.outage.lastRequest == nil {
+			n.repeatProbe(link, now)
+		}
 		return nil
 	}
 	switch message.Type() {

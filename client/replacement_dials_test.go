@@ -67,6 +67,26 @@ func TestOneLateReplyDoesNotBlockALaterFailover(t *testing.T) {
 	})
 }
 
+// A gateway that resumes after a pause has lost its brokers for a moment.
+func TestLateRefusalDoesNotBlockALaterFailover(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		pool := &faultyPool{service: f.fakeService}
+		client := f.startClient("alice", func(config *Config) { config.Dialer = pool })
+		f.setDialDelay(time.Hour)
+		f.setReplyDelay(requestFailoverDelay + time.Second/2)
+		f.interceptNext(1, protocol.TypeGetBalance, protocol.NewError(protocol.CodeUnavailable), false)
+		time.AfterFunc(time.Second, func() { f.setReplyDelay(0) })
+		requireBalanceRead(t, client)
+		f.setDialDelay(0)
+		advanceTime(5 * time.Second)
+		pool.fault.Store(hostHung)
+		ctx, cancel := context.WithTimeout(t.Context(), failoverTarget)
+		defer cancel()
+		_, err := client.GetBalance(ctx)
+		testutil.RequireNoError(t, err)
+	})
+}
+
 // The first link hangs before it is stable, and the only reply on the second comes before that is.
 func TestIdleClientLeavesASecondHungGateway(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {

@@ -7,6 +7,9 @@ got none, so a later hang of its gateway went unanswered. The balance read that 
 suppression at any age of the link. Allowing a second dial outright was rejected: in a congestion every client has late replies, and a dial costs dozens of requests.
 The read is still omitted where TCP has measured a queue.
 
+**After one late refusal.** The tester's script still failed 7 of 17 runs on a busy host, and none of 14 after this fix, on a less busy one. There the late reply was a refusal by the gateway that had just resumed. Its retry took the place of the probe,
+and a reply during an outage lifts nothing. The probe now follows the end of such an outage. `TestLateRefusalDoesNotBlockALaterFailover` fails without that.
+
 **Before the first login.** The speculative dial did not fetch the directory, so a client with a hung `Address` dialed that address again. It now fetches the directory if it has none.
 
 **Behind nginx.** A balancer without health checks can pass the speculative dial to the hung host again. The client cannot tell that from an overloaded pool, so it still backs off.

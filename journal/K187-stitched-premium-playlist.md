@@ -4,6 +4,6 @@ Found by a tester (a model), with ffmpeg and an honest stitcher. The premium pla
 
 **Cause.** A playlist was locked by its path in the title, and one on a stitcher has none.
 
-**Fix.** The file of its last segment that is no advert decides, as for a stitched MPD.
+**Fix.** Any premium segment locks it. The first fix judged by the last segment, as a stitched MPD did, and a tester (a model) showed that an ending which a free rendition shares hid the lock.
 
 **Test.** `TestStitchedPlaylistOfAPremiumRenditionIsLocked`. The tester's script passes.

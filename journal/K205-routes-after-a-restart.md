@@ -6,7 +6,8 @@ Found by a tester (a model), against the unchanged `watch`. Release 0.4.0 has it
 
 **Cause.** What the playlists had said about each URL was only in memory. [K160](K160-stitched-key-404-after-a-restart.md) and [K188](K188-base-url-after-a-restart.md) had fixed two cases of that.
 
-**Fix.** The hosts, the playlists with their variables, and the files that have moved are saved in the cache directory. A later run with the same manifest uses them until a player loads the top playlist.
+**Fix.** The hosts, the playlists with their variables, and the files that have moved are saved in the cache directory. A later run with the same manifest uses them. Once a player has loaded the top playlist, they apply only outside the title's bases, and are not saved again.
+The first fix dropped them all then, so one `HEAD` of that playlist ended the playback, as a tester (a model) showed.
 A saved route never lets a file pass unverified, so an advert that `watch` relays still needs that reload.
 
 | Option | Verdict |

@@ -261,10 +261,15 @@ func TestRedirectedTitleWithVariablesPlaysAfterRestarts(t *testing.T) {
 	variants := listURLs(t, viewer.FormatEntryURL(firstURL))
 	segments := listURLs(t, variants[0])
 	first.setIntercept(nil)
-	for range 2 {
+	for run := range 2 {
 		testutil.RequireNoError(t, viewer.Close(t.Context()))
 		var baseURL string
 		viewer, baseURL = fixture.startViewer(t)
+		if run == 1 {
+			// Another player starts meanwhile.
+			first.addFiles("/t/", files)
+			requireBody(t, viewer.FormatEntryURL(baseURL))
+		}
 		moveURL := strings.NewReplacer(firstURL, baseURL).Replace
 		testutil.RequireEqual(t, "next segment", requireBody(t, moveURL(segments[0])), "a0")
 		requireStatus(t, moveURL(segments[1]), http.StatusBadGateway)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -145,39 +144,35 @@ func (v *Viewer) isLocked(ctx context.Context, name string) bool {
 }
 
 // findLockedRepresentations returns whether each Representation of an MPD is locked. A stitcher
-// renumbers periods, and its adverts reuse IDs, so there the file of the last segment decides.
-func (v *Viewer) findLockedRepresentations(served *servedPlaylist) (map[*playlist.Representation]bool, error) {
-	lastSegments := map[*playlist.Representation]*url.URL{}
-	for _, reference := range served.References {
-		if reference.Role == playlist.Segment && !reference.IsOptional {
-			lastSegments[reference.Representation] = reference.URL
-		}
-	}
+// renumbers periods, and its adverts reuse IDs, so there any premium segment decides.
+func (v *Viewer) findLockedRepresentations(served *servedPlaylist) (locked map[*playlist.Representation]bool, err error) {
 	ctx, locked := served.request.Context(), map[*playlist.Representation]bool{}
-	for representation, segmentURL := range lastSegments {
-		if !served.isStitched {
+	for _, reference := range served.References {
+		representation := reference.Representation
+		switch isLocked, isKnown := locked[representation]; {
+		case reference.Role != playlist.Segment || reference.IsOptional || isLocked:
+		case served.isStitched:
+			if locked[representation], err = v.isLockedFile(ctx, v.routes.findPath(served.finalURL.ResolveReference(reference.URL))); err != nil {
+				return nil, err
+			}
+		case !isKnown:
 			name := manifest.FormatRepresentationName(served.titlePath, representation.ID)
 			locked[representation] = v.isLocked(ctx, name) || v.isLocked(ctx, manifest.FormatPeriodName(name, representation.PeriodNumber))
-			continue
-		}
-		var err error
-		if locked[representation], err = v.isLockedFile(ctx, v.routes.findPath(served.finalURL.ResolveReference(segmentURL))); err != nil {
-			return nil, err
 		}
 	}
 	return locked, nil
 }
 
 // checkStitchedRendition fails if an HLS playlist is that of a locked rendition. A stitcher chooses its URL,
-// so the file of its last segment that is no advert decides.
+// so any premium segment decides.
 func (v *Viewer) checkStitchedRendition(served *servedPlaylist) error {
-	for _, reference := range slices.Backward(served.References) {
+	for _, reference := range served.References {
 		if titlePath := v.routes.findPath(served.finalURL.ResolveReference(reference.URL)); titlePath != "" && reference.Role == playlist.Segment && !reference.IsPlaceholder {
-			isLocked, err := v.isLockedFile(served.request.Context(), titlePath)
-			if isLocked {
+			if isLocked, err := v.isLockedFile(served.request.Context(), titlePath); isLocked {
 				return newLockedError(titlePath)
+			} else if err != nil {
+				return err
 			}
-			return err
 		}
 	}
 	return nil

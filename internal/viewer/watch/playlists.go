@@ -41,7 +41,7 @@ func (v *Viewer) servePlaylist(current *exchange) error {
 		return err
 	}
 	if formatResourceKey(current.requested) == formatResourceKey(v.entryURL) {
-		v.routes.dropEarlierRoutes()
+		v.routes.recordEntry()
 	}
 	name := httpsource.DescribeURL(served.finalURL)
 	served.Document, err = playlist.Parse(name, data, playlist.Environment{Imports: current.imports, Query: served.finalURL.Query()})

@@ -39,7 +39,7 @@ func TestStitchedPlaylistOfAPremiumRenditionIsLocked(t *testing.T) {
 	const advertURL = "http://ads.example.com/0.ts"
 	stitcher.addFiles("/", map[string]string{
 		"master.m3u8": titleFiles["master.m3u8"],
-		"sd.m3u8":     formatMedia(fixture.options.TitleURL+"sd.ts", advertURL), "hd.m3u8": formatMedia(advertURL, fixture.options.TitleURL+"hd.ts", advertURL),
+		"sd.m3u8":     formatMedia(fixture.options.TitleURL+"sd.ts", advertURL), "hd.m3u8": formatMedia(advertURL, fixture.options.TitleURL+"hd.ts", fixture.options.TitleURL+"sd.ts", advertURL),
 	})
 	fixture.options.Stitching = &watch.Stitching{PlaylistURL: stitcher.URL + "/master.m3u8", AdvertHosts: []string{"ads.example.com"}}
 	viewer, baseURL := fixture.startViewer(t)

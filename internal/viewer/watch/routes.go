@@ -55,8 +55,9 @@ type routeTable struct {
 	// movedBases redirects the read-ahead after the player has changed to another base.
 	movedBases map[string]string
 	// underivable holds the part of resources that a later run needs.
-	underivable map[string]savedResource
-	earlier     savedRoutes
+	underivable    map[string]savedResource
+	earlier        savedRoutes
+	hasServedEntry bool
 }
 
 func isDocument(role playlist.Role) bool {

@@ -67,8 +67,11 @@ func (r *routeTable) saveRoutes() {
 func (r *routeTable) collectRoutes() savedRoutes {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	saved := savedRoutes{TitleID: r.file.titleID, Origins: slices.Clone(r.earlier.Origins), Resources: map[string]savedResource{}}
-	maps.Copy(saved.Resources, r.earlier.Resources)
+	saved := savedRoutes{TitleID: r.file.titleID, Resources: map[string]savedResource{}}
+	if !r.hasServedEntry {
+		saved.Origins = slices.Clone(r.earlier.Origins)
+		maps.Copy(saved.Resources, r.earlier.Resources)
+	}
 	for origin := range r.origins {
 		saved.Origins = append(saved.Origins, [2]string{origin.Scheme, origin.Host})
 	}
@@ -78,11 +81,12 @@ func (r *routeTable) collectRoutes() savedRoutes {
 	return saved
 }
 
-// dropEarlierRoutes follows a request for the top playlist, whose player needs no route of an earlier run.
-func (r *routeTable) dropEarlierRoutes() {
+// recordEntry follows a request for the top playlist. The routes of earlier runs then no longer
+// apply to URLs under the title's bases, which the new player may use otherwise, and are not saved again.
+func (r *routeTable) recordEntry() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.earlier = savedRoutes{}
+	r.hasServedEntry = true
 }
 
 // recordUnderivableLocked keeps added for saveRoutes, unless findResource would derive it from target.
@@ -100,6 +104,9 @@ func (r *routeTable) recordUnderivableLocked(target *url.URL, added resource) {
 // findEarlierResourceLocked returns what an earlier run knew of target.
 func (r *routeTable) findEarlierResourceLocked(target *url.URL) (resource, bool) {
 	saved, found := r.earlier.Resources[formatResourceKey(target)]
+	if !found || r.hasServedEntry && r.findPath(target) != "" {
+		return resource{}, false
+	}
 	logicalURL, err := httpsource.ParseURL(saved.LogicalURL)
-	return resource{role: saved.Role, logicalURL: logicalURL, titlePath: saved.TitlePath, imports: saved.Imports, isUnknown: true}, found && err == nil
+	return resource{role: saved.Role, logicalURL: logicalURL, titlePath: saved.TitlePath, imports: saved.Imports, isUnknown: true}, err == nil
 }
