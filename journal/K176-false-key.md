@@ -21,3 +21,7 @@ The rule ignores which segments the key precedes, because players disagree on wh
 
 **Tests.** `TestStitcherCannotAddAKeyToAClearTitle`, and "a stitched playlist cannot add a key ..." in `web/test/loading.test.js`. The reproduction now decodes no foreign frame. No web player was tried with it.
 `TestStitcherCannotReplaceTheKeyOfAnEncryptedTitle` and "expected failure, K176" show what remains. Three tests of stitched keys in `forgery_test.go` now sign a title that has a key, with the same assertions.
+
+**Two faults of this fix in `watch`,** found by a tester (a model). One status 503 for the signed playlist admitted the key, so that read now waits as in any outage, and fails closed.
+And an honest advert with a key stopped a clear title, which 0.4.0 played. `watch` has written the text itself, so there it now ignores a key that applies only to adverts.
+`TestOutageDoesNotAdmitAFalseKey` and `TestAdvertOfAClearTitleMayHaveAKey` failed without these changes, and the tester's scripts pass.

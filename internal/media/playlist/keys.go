@@ -2,6 +2,7 @@ package playlist
 
 import (
 	"bytes"
+	"net/url"
 	"regexp"
 	"slices"
 	"strings"
@@ -16,6 +17,27 @@ var keyLinePattern = regexp.MustCompile(`.*EXT-X-KEY.*`)
 // web/src/keys.ts has the same rule.
 func HasSegmentKey(data []byte) bool {
 	return bytes.Contains(data, []byte("urn:mpeg:dash:sea")) || slices.ContainsFunc(keyLinePattern.FindAllString(string(data), -1), isSegmentKey)
+}
+
+// HasSegmentKeyFor is HasSegmentKey for a result of Restriction.Apply, in which all players find the
+// same lines. It ignores a key that applies only to media whose URL fails isSelected.
+func HasSegmentKeyFor(data []byte, isSelected func(*url.URL) bool) bool {
+	document, err := parseHLS("", data, Environment{})
+	if err != nil {
+		return HasSegmentKey(data)
+	}
+	hasKey, lineCount := false, 0
+	for _, reference := range document.References {
+		for ; lineCount < reference.Line; lineCount++ {
+			// With a KEYFORMAT, some players end only the key of that format.
+			line := document.hls.lines[lineCount]
+			hasKey = line != "#EXT-X-KEY:METHOD=NONE" && (hasKey || HasSegmentKey([]byte(line)))
+		}
+		if hasKey && reference.Role.IsMedia() && isSelected(reference.URL) {
+			return true
+		}
+	}
+	return false
 }
 
 func isSegmentKey(line string) bool {

@@ -1,22 +1,24 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/url"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/novellastream/chunkpay/internal/media/playlist"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/manifest/httpsource"
 )
 
-// checkStitchedKeys fails if the stitched document data has a key for whole segments, and no signed one has.
+// checkStitchedKeys fails if the stitched document data has a key for whole segments of the title, and no signed one has.
 // The IV of a false key sets the first 16 bytes of each segment, from which a stitcher can compose any video.
 func (v *Viewer) checkStitchedKeys(served *servedPlaylist, data []byte) error {
-	if v.mayHaveSegmentKey.Load() || !playlist.HasSegmentKey(data) {
+	// The player loads only adverts from another host than the Viewer's.
+	isRelayed := func(target *url.URL) bool { return target.Host == "" || target.Host == served.request.Host }
+	if v.mayHaveSegmentKey.Load() || !playlist.HasSegmentKeyFor(data, isRelayed) {
 		return nil
 	}
 	ctx := served.request.Context()
@@ -30,13 +32,16 @@ func (v *Viewer) checkStitchedKeys(served *servedPlaylist, data []byte) error {
 	}
 	for _, path := range paths {
 		target := v.routes.addTitleQuery(httpsource.JoinPath(v.routes.titleURL, path))
-		signed, _, err := v.fetchText(served.exchange, []*url.URL{target}, time.Nanosecond, manifest.MaxPlaylistSize)
+		signed, _, err := v.fetchText(served.exchange, []*url.URL{target}, outageTimeout, manifest.MaxPlaylistSize)
 		if err == nil {
-			err = v.Title.VerifyFile(ctx, path, signed)
+			err = retryWhileUnavailable(ctx, outageTimeout, func() error { return v.Title.VerifyFile(ctx, path, signed) })
+		}
+		if errors.Is(err, manifest.ErrUnavailable) || ctx.Err() != nil {
+			return cmp.Or(ctx.Err(), err)
 		}
 		// A CDN that rewrites playlists does not serve the signed ones, and its encrypted titles must play.
 		if err != nil || playlist.HasSegmentKey(signed) {
-			v.mayHaveSegmentKey.Store(err == nil || !errors.Is(err, manifest.ErrUnavailable) && ctx.Err() == nil)
+			v.mayHaveSegmentKey.Store(true)
 			return nil
 		}
 	}

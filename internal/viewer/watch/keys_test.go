@@ -3,6 +3,7 @@ package watch_test
 import (
 	"errors"
 	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
@@ -53,4 +54,41 @@ func TestEncryptedTitlePlaysIfItsCDNRewritesTheSignedPlaylists(t *testing.T) {
 	files := signFiles(t, encryptedTitle)
 	files["a.m3u8"] = formatMedia(`#EXT-X-KEY:METHOD=AES-128,URI="https://keys.invalid/true?viewer=1"`, "0.ts", "1.ts")
 	testutil.RequireEqual(t, "status", fetchStitchedKey(t, files, `#EXT-X-KEY:METHOD=AES-128,URI="https://keys.invalid/true?viewer=1"`), http.StatusOK)
+}
+
+func TestOutageDoesNotAdmitAFalseKey(t *testing.T) {
+	content := startCDN(t)
+	content.addFiles("/t/", signFiles(t, simpleTitle))
+	content.addFiles("/", map[string]string{"stitched": formatMedia(falseKey, "t/0.ts")})
+	var hasFailed atomic.Bool
+	content.setIntercept(func(writer http.ResponseWriter, request *http.Request) bool {
+		fails := request.URL.Path == "/t/a.m3u8" && !hasFailed.Swap(true)
+		if fails {
+			writer.WriteHeader(http.StatusServiceUnavailable)
+		}
+		return fails
+	})
+	fixture := newFixture(t, content.URL+"/t/")
+	fixture.options.Stitching = &watch.Stitching{PlaylistURL: content.URL + "/stitched"}
+	requireStatus(t, fixture.startEntry(t), http.StatusBadGateway)
+}
+
+func TestAdvertOfAClearTitleMayHaveAKey(t *testing.T) {
+	const advertURL, noKey = "http://ads.example.com/0.ts", "#EXT-X-KEY:METHOD=NONE"
+	content := startCDN(t)
+	content.addFiles("/t/", signFiles(t, simpleTitle))
+	for stitched, expected := range map[string]int{
+		formatMedia(falseKey, advertURL, noKey, "t/0.ts"):                      http.StatusOK,
+		formatMedia("t/0.ts", falseKey, advertURL):                             http.StatusOK,
+		formatMedia(falseKey, advertURL, "t/0.ts"):                             http.StatusBadGateway,
+		formatMedia(falseKey, advertURL, noKey+`,KEYFORMAT="other"`, "t/0.ts"): http.StatusBadGateway,
+		formatMedia(falseKey, `#EXT-X-MAP:URI="t/0.ts"`, noKey, "t/1.ts"):      http.StatusBadGateway,
+		formatMedia(falseKey, advertURL, noKey, "t/0.ts", falseKey, "t/1.ts"):  http.StatusBadGateway,
+	} {
+		content.addFiles("/", map[string]string{"stitched": stitched})
+		fixture := newFixture(t, content.URL+"/t/")
+		fixture.options.Stitching = &watch.Stitching{PlaylistURL: content.URL + "/stitched", AdvertHosts: []string{"ads.example.com"}}
+		status, _, _ := fetchFile(t, fixture.startEntry(t))
+		testutil.RequireEqual(t, stitched, status, expected)
+	}
 }
