@@ -13,7 +13,7 @@ restore have only lower ones. In both cases the gateway did not pass the order t
 A gateway stores the last setting of each generation, and only that of its metadata's generation lifts the order. It passes the order on whenever the last notice from a broker has an earlier setting. The ledger then stores it, and `settings` shows it.
 To add the setting's time to the metadata would have been simpler, but gateways of release 0.4 refuse a longer packet.
 
-The cost is that after a restore or an override, a gateway applies its last order until the first notice, for up to half a second. That shows only if the admin API has raised the rollout since.
+The first version applied the last order in each new generation until its first notice. A tester saw a lifted kill switch disable peers for a second after a restore, and for good if the gateway's disk was full. An order that a later setting had lifted now stays lifted meanwhile.
 
 ## Tests
 

@@ -12,4 +12,7 @@ If the ledger did not serve between the order and the end of the rotation, nothi
 To accept old keys for orders from before their retirement would have let a leaked key backdate one, and to trust a gateway's word would have let any gateway turn peers off.
 `TestKillSwitchOutlastsARotationDuringTheOutage` shows it.
 
+A tester of this fix found that a broker which ran throughout kept the old token, since the new one has the same time. It now takes the new one once the old no longer verifies.
+`TestRunningBrokerPassesOnAnOrderAfterARotationDuringTheOutage` shows that.
+
 `TestKillSwitchOutlastsItsAdminKey` shows it with real processes, and the tester's script passes.

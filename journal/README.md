@@ -365,3 +365,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K215: A chargeback takes what release 0.4.0 corrected during a debt](K215-correction-of-a-debtor-before-the-upgrade.md)
 - [K218: an MPD with the header of HLS bypassed a page's checks](K218-mpd-with-hls-header.md)
 - [K219: a pathway clone moved an advert to any host in `watch`](K219-advert-on-a-cloned-host.md)
+- [K221: the backup drops the reference texts of archived writes that an override lost](K221-references-of-lost-writes.md)

@@ -93,7 +93,8 @@ func TestHostsThatMissedARestoreTakeNoDepositWithAnEarlierToken(t *testing.T) {
 	h := startCluster(t)
 	h.restoreElsewhere()
 	var violation error
-	if h.postDeposit(h.connectAdmin(0).token, "alice") == http.StatusOK {
+	const body = `{"items": [{"account": "alice", "amount": 500, "class": "cash", "reference": "late"}]}`
+	if h.connectAdmin(0).callUntilFinal(http.MethodPost, "/v1/deposits", "late", body) == http.StatusOK {
 		violation = errors.New("the ledger from before the restore has acknowledged a deposit")
 	}
 	testutil.ExpectBug(t, "K70", violation)

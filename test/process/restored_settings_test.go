@@ -1,6 +1,8 @@
 package process_test
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -247,4 +249,23 @@ func TestKillSwitchFollowsASettingFromAFastClock(t *testing.T) {
 	h.requireOutput("settings --rollout 0", true, "A signed order limits the rollout to 0%")
 	state := states[0].Read()
 	testutil.RequireEqual(t, "limit of the gateway", state.FindRolloutLimit(state.Notice.Rollout.MetadataRevision), 0)
+}
+
+func TestRunningBrokerPassesOnAnOrderAfterARotationDuringTheOutage(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t)
+	late := cluster.Gateway(2)
+	first, second := hoststate.Open(h.Config, cluster.Gateway(1)), hoststate.Open(h.Config, late)
+	h.waitUntil("the gateway has the admin keys", func() bool { return len(first.Read().Notice.AdminKeySet) > 0 })
+	testutil.RequireNoError(t, errors.Join(h.Kill(cluster.Broker(1)), h.Kill(cluster.Broker(2)), h.Kill(late)))
+	h.requireOutput("settings --rollout 0", true, "A signed order limits the rollout to 0%")
+	orderPath := filepath.Join(h.Config.DataDirectory(3), "rollout-order.jwt")
+	h.waitUntil("the running broker has the order", func() bool { _, err := os.Stat(orderPath); return err == nil })
+	h.requireOutput("rotate-admin-key", true, "")
+	h.requireOutput("rotate-admin-key --retire-others", true, "")
+	// The broker reads the key set once a second, and must not pass on the earlier one.
+	keySet := testutil.Must(os.ReadFile(h.Config.ResolvePath("keys/admin.jwks")))
+	h.waitUntil("the broker has the new key set", func() bool { return bytes.Equal(first.Read().Notice.AdminKeySet, keySet) })
+	testutil.RequireNoError(t, h.Restart(late))
+	testutil.WaitUntil(t, time.Minute, "the late gateway has the order", func() bool { return second.Read().Order.Token != "" })
 }

@@ -77,10 +77,15 @@ func (g *gatewayRegistry) ReceiveOrder(token string) {
 	if token == g.getOrder().Token {
 		return
 	}
-	order, err := auth.VerifyRolloutOrder(g.adminKeySet.Get(), g.service.Cluster.ID, token)
+	keySet, clusterID := g.adminKeySet.Get(), g.service.Cluster.ID
+	order, err := auth.VerifyRolloutOrder(keySet, clusterID, token)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if err == nil && order.IssuedAtMillis > g.order.IssuedAtMillis {
+	if err != nil || order.IssuedAtMillis < g.order.IssuedAtMillis {
+		return
+	}
+	// A new signature replaces one whose key has been retired, which no host would accept.
+	if _, storedErr := auth.VerifyRolloutOrder(keySet, clusterID, g.order.Token); order.IssuedAtMillis > g.order.IssuedAtMillis || storedErr != nil {
 		g.order = order
 	}
 }

@@ -51,6 +51,10 @@ func (s State) findRollout(metadataRevision uint64) registry.RolloutSetting {
 // FindRolloutLimit returns the highest rollout that metadata of the given revision may have.
 func (s State) FindRolloutLimit(metadataRevision uint64) uint8 {
 	setting := s.findRollout(metadataRevision)
+	// The metadata of a new generation precedes its first notice. An order that a later setting had lifted stays lifted meanwhile.
+	if _, isKnown := s.Rollouts[getGeneration(metadataRevision)]; !isKnown && s.Notice.Rollout.SetAtMillis > s.Order.IssuedAtMillis {
+		setting = s.Notice.Rollout
+	}
 	if s.Order.Token == "" || setting.SetAtMillis >= s.Order.IssuedAtMillis && metadataRevision >= setting.MetadataRevision {
 		return 100
 	}

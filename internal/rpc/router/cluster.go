@@ -28,7 +28,7 @@ func Connect(cluster *config.Cluster, network *mtls.Network, options Options) *R
 		return network.DialBroker(ctx, config.Node{ID: id.(uint16), Address: address}, wire.BatchProtocol)
 	}
 	// listed is the configuration whose addresses take precedence. followBrokers and followRestore run under Router.metadataMutex.
-	listed := cluster
+	listed, listedRestore := cluster, cluster.Restore
 	options.followBrokers = func(r *Router, brokers []wire.BrokerAddress) {
 		network.SetBrokerAddresses(brokers)
 		var addresses []string
@@ -47,13 +47,13 @@ func Connect(cluster *config.Cluster, network *mtls.Network, options Options) *R
 			return loaded.Restore.Generation, loaded.OverrideGeneration
 		}
 		options.followRestore = func(r *Router) {
-			if loaded := current.Peek(); loaded.Restore != listed.Restore {
+			if loaded := current.Peek(); loaded.Restore != listedRestore {
 				// A restore may have moved every broker, and then none of the known ones can tell the new addresses.
 				var brokers []wire.BrokerAddress
 				for _, node := range loaded.Brokers {
 					brokers = append(brokers, wire.BrokerAddress{ID: node.ID, Address: node.Address})
 				}
-				listed = loaded
+				listed, listedRestore = loaded, loaded.Restore
 				options.followBrokers(r, brokers)
 			}
 		}
