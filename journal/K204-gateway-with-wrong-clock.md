@@ -11,6 +11,11 @@ Brokers of 0.4.0 do not answer, so a gateway keeps its local time until they are
 The first version asked for the brokers' local times, and gave the gateway's clock a vote. A second tester (a model) gave one broker and one gateway the same wrong time source, which made a tie.
 The brokers have no agreed time in their first second, so a gateway's clock can jump before any answer. Certificates are then also tried by the time that has followed no jump.
 
-**Cost.** If most brokers have the same wrong time, the gateways now have it too. Up to three control connections a minute for each gateway process, or every 5 s while the clocks differ, and two more readings of the clock for each lock of the hub.
+That tester then showed the cost of following the brokers: if most of them were ahead, or the one that an override had left, correct gateways refused all logins, which 0.4.0 did not.
+So logins expire by the time that has not jumped since both were last equal, and by the earlier one if they never were. A token's `nbf` may be met by either.
 
-**Test.** `TestGatewayWithAWrongClockUsesTheTimeOfTheBrokers`. The testers' three scripts showed the bug before the fix, and exit with 0 after it.
+**What remains,** as an expected failure. A gateway that starts while its clock or that of most brokers is behind accepts logins that expired within that error. It cannot tell this from the other side being ahead, where refusing would lock everybody out.
+
+**Cost.** Up to three control connections a minute for each gateway process, or every 5 s while the clocks differ, and three more readings of the clock for each lock of the hub.
+
+**Tests.** `TestGatewayWithAWrongClockUsesTheTimeOfTheBrokers` and `TestNoWrongClockRefusesAValidLogin`. The testers' scripts showed the bug before the fix, and exit with 0 after it.

@@ -48,10 +48,11 @@ func (s *Server) followClock(ctx context.Context) {
 		// Each answer stands for a majority, so it counts twice and the local clock only breaks a tie.
 		offset, hasMajority := s.clock.RecordOffsets(slices.Repeat(offsets, 2), 2, 1+2*len(offsets))
 		if offset != 0 {
-			s.logger.Error("the local clock is wrong, so the time of the brokers is used", "offset", offset)
+			s.logger.Error("the local clock differs from the time of the brokers", "offset", offset)
 		}
 		if nextPollAt = time.Now().Add(clockRetryInterval); hasMajority && offset == 0 {
 			nextPollAt = time.Now().Add(clockPollInterval)
+			s.clock.recordConfirmation()
 		}
 		_, wasAgreed = s.clock.Read()
 	}

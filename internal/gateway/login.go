@@ -10,6 +10,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/config/auth"
 	"github.com/novellastream/chunkpay/internal/gateway/conn"
 	"github.com/novellastream/chunkpay/internal/gateway/hub"
+	"github.com/novellastream/chunkpay/internal/rpc/clusterclock"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -17,17 +18,26 @@ import (
 // loginVerifier turns tokens into logins.
 type loginVerifier struct {
 	*auth.Verifier
-	accountKey []byte
+	// laterVerifier accepts a token whose nbf shows that the later of the times in clock is correct.
+	laterVerifier *auth.Verifier
+	clock         *loginClock
+	accountKey    []byte
 }
 
-func loadLoginVerifier(ctx context.Context, cluster *config.Cluster) (*loginVerifier, error) {
+func loadLoginVerifier(ctx context.Context, cluster *config.Cluster, clock *loginClock) (*loginVerifier, error) {
 	accountKey, keyErr := cluster.LoadAccountKey()
 	verifier, verifierErr := cluster.LoadLoginVerifier(ctx)
-	return &loginVerifier{verifier, accountKey}, errors.Join(keyErr, verifierErr)
+	if err := errors.Join(keyErr, verifierErr); err != nil {
+		return nil, err
+	}
+	return &loginVerifier{verifier.WithClock(clock.readExpiryTime), verifier.WithClock(clock.readLaterTime), clock, accountKey}, nil
 }
 
 func (l *loginVerifier) verifyLogin(token string) (hub.Login, *protocol.Error) {
 	claims, refusal := l.VerifyToken(token)
+	if refusal != nil && refusal.Reason == protocol.CodeUnauthenticated && l.clock.readLaterTime().Sub(l.clock.readExpiryTime()) > clusterclock.Tolerance {
+		claims, refusal = l.laterVerifier.VerifyToken(token)
+	}
 	if refusal != nil {
 		return hub.Login{}, refusal
 	}

@@ -59,7 +59,7 @@ type Server struct {
 	router      *router.Router
 	control     controlClient
 	logins      *loginVerifier
-	clock       *clusterclock.Clock
+	clock       *loginClock
 
 	// member is the public listener if the host has several processes, and otherwise nil.
 	member        *acceptors.Member
@@ -80,7 +80,8 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 ) (*Server, error) {
 	network, networkErr := mtls.LoadNetwork(cluster, identity)
 	ticketSecret, ticketErr := cluster.LoadTicketKey()
-	logins, loginErr := loadLoginVerifier(ctx, cluster)
+	expiryClock := &loginClock{Clock: clock}
+	logins, loginErr := loadLoginVerifier(ctx, cluster, expiryClock)
 	if err := errors.Join(networkErr, ticketErr, loginErr); err != nil {
 		return nil, err
 	}
@@ -88,16 +89,16 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 	if err != nil {
 		return nil, err
 	}
-	logins.ReadClock, network.ReadClock, network.ReadFallbackClock = clock.Now, clock.Now, newFallbackClock(clock)
+	network.ReadClock, network.ReadFallbackClock = clock.Now, newFallbackClock(clock)
 	s := &Server{
-		clock: clock, logger: logger, shardCount: cluster.ShardCount, registry: prometheus.NewRegistry(), logins: logins,
+		clock: expiryClock, logger: logger, shardCount: cluster.ShardCount, registry: prometheus.NewRegistry(), logins: logins,
 		adminListener: adminListener, hostState: hoststate.Open(cluster, identity),
 		exchange: readiness.NewExchange(cluster, ticketSecret, formatHostID(listener)),
 	}
 	s.metrics = telemetry.NewMetrics(s.registry)
 	s.hub = hub.New(hub.Options{
 		Settings: &cluster.Gateway, ShardCount: cluster.ShardCount, Metrics: s.metrics,
-		VerifyLogin: logins.verifyLogin, PeerTicketKey: peerTicketKey, ReadClock: clock.Now,
+		VerifyLogin: logins.verifyLogin, PeerTicketKey: peerTicketKey, ReadClock: expiryClock.readExpiryTime,
 		FrozenPageTimeout: 3 * time.Second, // Long enough for an election.
 	})
 	s.hub.ApplyHostState(s.hostState.Read())
