@@ -21,7 +21,7 @@ opening. That costs a viewer who opens a title again one conditional request, be
 **Rejected.** Replacing the manifest after a segment has failed needs a restart of the session under pending reads, which could store a chunk under the ID of another publication.
 
 **Tests.** In `web/test/loading.test.js`: "plays a title that is published again while its old manifest is cached", "a cached manifest is replaced ..." and "a publication that keeps every playlist ...".
-The first two now keep the old manifest in the test's CDN, since the browser's cache no longer leads to the code that they cover.
+The browser's cache no longer leads to the replacement of a manifest, so the first also runs with the old one in the test's CDN, and the second only so.
 
 The test "a title that is published again before Play ..." timed out in some runs, with and without this change. Its second uploader buffered only 4 s ahead, as a viewer
 does that waits for peers. Both uploaders now fill their buffer with `originOnly`, and then switch peers on. The assertions are unchanged.

@@ -8,7 +8,7 @@ that the header declared as stuffing. ffmpeg decoded 5 foreign frames through `w
 **Cause.** In CBC, the IV sets the first 16 bytes of the plaintext. The segments were verified, but not what the player did with them.
 
 **Fix.** `watch` and the page refuse a stitched playlist with a key for whole segments unless a signed playlist has one too. They read the signed playlists from the title's directory, and only when they meet such a key.
-The rule ignores which segments the key precedes, because players disagree on where a line's URI or tag ends. A `SAMPLE-AES` key without a DRM format counts too, since video.js applies it to whole segments.
+A `SAMPLE-AES` key without a DRM format counts too, since video.js applies it to whole segments.
 
 **What remains.** The manifest records nothing about keys, and a public one must not reveal them.
 
@@ -17,7 +17,7 @@ The rule ignores which segments the key precedes, because players disagree on wh
   and a hook for the keys that players load by themselves.
 - If the title's directory does not serve the signed playlists, as on a CDN that rewrites them in place, nothing signed says whether the title is encrypted. A refusal would stop the encrypted titles that play there today.
 
-**Cost.** Adverts that are stitched into the playlists of a clear title cannot use AES-128. An encrypted title loads one signed playlist before its first stitched media playlist plays.
+**Cost.** In a page, an encrypted advert of a clear title needs absolute URLs and standard tags. An encrypted title loads one signed playlist before its first stitched media playlist plays.
 
 **Tests.** `TestStitcherCannotAddAKeyToAClearTitle`, and "a stitched playlist cannot add a key ..." in `web/test/loading.test.js`. The reproduction now decodes no foreign frame. No web player was tried with it.
 `TestStitcherCannotReplaceTheKeyOfAnEncryptedTitle` and "expected failure, K176" show what remains. Three tests of stitched keys in `forgery_test.go` now sign a title that has a key, with the same assertions.
@@ -25,3 +25,6 @@ The rule ignores which segments the key precedes, because players disagree on wh
 **Two faults of this fix in `watch`,** found by a tester (a model). One status 503 for the signed playlist admitted the key, so that read now waits as in any outage, and fails closed.
 And an honest advert with a key stopped a clear title, which 0.4.0 played. `watch` has written the text itself, so there it now ignores a key that applies only to adverts.
 `TestOutageDoesNotAdmitAFalseKey` and `TestAdvertOfAClearTitleMayHaveAKey` failed without these changes, and the tester's scripts pass.
+
+The page had both faults too. It does not write the text, so it ignores a key only if URLs on advert hosts and a few plain tags follow it before `METHOD=NONE`, as `web/test/keys.test.js` shows. It waits through an outage of a signed playlist.
+A refusal without CORS headers looks like a network error, so that counts as a refusal if the manifest loads again at that moment.

@@ -6,7 +6,7 @@ Found by a tester (a model), with dash.js and Shaka against the unchanged packag
 
 **Cause.** The page looked up the IDs and period numbers of the stitched text in the manifest, which has those of the signed MPD.
 
-**Fix.** In a stitched MPD, a Representation is premium if the file of its first segment is, as in `watch`.
+**Fix.** In a stitched MPD, a Representation is premium if the file of its first segment is. For a list, which may share segments with a free rendition, the middle and the last count too; no test covers that.
 
 **Cost.** The first playlist of a stitched title with premium renditions waits for a page of the manifest.
 

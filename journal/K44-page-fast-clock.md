@@ -17,4 +17,6 @@ one has ended.
 `HEAD /v1/directory`, and moves its clock forward to the header `Date`, which gateways expose. It never moves the clock back by it, since a cache may make that header early. This costs one request for each such title,
 and one more after each step of the clock. Polling the ledger would have cost a read from every premium viewer each minute while the kill switch is on.
 
+A tester (a model) then had a proxy write a `Date` 2 hours ahead, which took a paid hour away. If that header would end the entitlement, the page now keeps it and asks the ledger, as after a step of the clock.
+
 **Tests.** "works on a device whose clock is 2 hours fast" in `web/test/entitlement.test.js`, with peers, without them and with the cookie. "ends by the service's clock ..." in the same file, and `web/test/clock.test.js`.

@@ -72,13 +72,14 @@ export class EntitlementHolder {
     return true;
   }
 
-  /** Moves the clock forward to `timeMs`, which the service's time has reached. */
+  /** Moves the clock forward to `timeMs`, which is the time of a gateway or of its proxy. */
   recordServerTime(timeMs: number): void {
-    this.#applyClockStep();
+    const [previousRemainingMs, offsetMs] = [this.remainingMs, timeMs - Date.now()];
     this.#measureAtMs = Infinity;
-    const offsetMs = timeMs - Date.now();
-    if (offsetMs > this.#clockOffsetMs && this.#clockSource !== "gateway")
-      [this.#clockOffsetMs, this.#clockSource] = [offsetMs, "device"];
+    if (!(offsetMs > this.#clockOffsetMs) || this.#clockSource === "gateway") return;
+    [this.#clockOffsetMs, this.#clockSource] = [offsetMs, "device"];
+    // The clock of a proxy may be fast.
+    if (!this.current) this.#leaseUntilReply(previousRemainingMs);
   }
 
   /** Corrects the clock by a reply of the ledger, which has an entitlement only if `expiresAtMs` is in the future. */
@@ -110,10 +111,15 @@ export class EntitlementHolder {
   #applyClockStep(): void {
     const stepMs = this.#readClockStepMs();
     if (stepMs === 0) return;
-    [this.#readClockStepMs, this.#hasUncheckedStep, this.#measureAtMs] = [watchClockStep(), true, undefined];
+    [this.#readClockStepMs, this.#measureAtMs] = [watchClockStep(), undefined];
     if (this.#clockSource === "gateway") this.#clockSource = "device";
-    const { remainingMs } = this;
-    const leaseMs = Math.min(remainingMs + stepMs, LEASE_MS);
+    this.#leaseUntilReply(this.remainingMs + stepMs);
+  }
+
+  /** After the clock has moved, has the ledger asked, and keeps up to LEASE_MS of `previousRemainingMs` meanwhile. */
+  #leaseUntilReply(previousRemainingMs: number): void {
+    const [remainingMs, leaseMs] = [this.remainingMs, Math.min(previousRemainingMs, LEASE_MS)];
+    this.#hasUncheckedStep = true;
     if (leaseMs > Math.max(remainingMs, 0))
       [this.#clockOffsetMs, this.#clockSource] = [this.#clockOffsetMs + remainingMs - leaseMs, "lease"];
   }

@@ -7,7 +7,7 @@ import type { Bytes } from "./crypto.js";
 import { EntitlementHolder, EXPIRY_MARGIN_MS } from "./entitlement.js";
 import { convertError, describeUri, ManifestUnavailableError, OriginError } from "./errors.js";
 import { filterResponse } from "./interstitials.js";
-import { hasSegmentKey, mayHaveSegmentKey } from "./keys.js";
+import { hasSegmentKey, mayHaveSegmentKey, removeAdvertKeys } from "./keys.js";
 import { listSuffixes, TitleLocations } from "./locations.js";
 import { decodeText, getDirectory, Manifest, ROOT_PATH, verifyFile } from "./manifest.js";
 import { OriginMeter } from "./meter.js";
@@ -227,8 +227,9 @@ export class TitleLoader {
     const advertHosts = this.#options.rewrittenPlaylists?.advertHosts;
     if (!advertHosts) return response;
     const filtered = filterResponse(response, advertHosts, (error) => this.#host.reportError(error));
+    const hasKey = () => hasSegmentKey(removeAdvertKeys(decodeText(filtered.data), advertHosts));
     // An advert's own playlist may have any key.
-    if (!this.#mayHaveSegmentKey && !advertHosts.includes(url.host) && hasSegmentKey(decodeText(filtered.data))) {
+    if (!this.#mayHaveSegmentKey && !advertHosts.includes(url.host) && hasKey()) {
       this.#mayHaveSegmentKey = await this.#retryDuringOutage(request, () => mayHaveSegmentKey(manifest, this.cdn));
       const message = `${describeUri(url.href)} has a key for whole segments, but no signed playlist has one`;
       if (!this.#mayHaveSegmentKey) throw new ChunkpayError("not_listed", message);

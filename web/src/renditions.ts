@@ -37,7 +37,7 @@ export function findPremiumBitrate(
 
 /**
  * Like {@link findPremiumBitrate}, for an unsigned MPD at `url`. Its adverts reuse the title's IDs and renumber its
- * periods, so a Representation is judged by the file of its first segment.
+ * periods, so a Representation is judged by the files of its segments.
  */
 export async function findStitchedPremiumBitrate(
   text: string,
@@ -45,13 +45,15 @@ export async function findStitchedPremiumBitrate(
   isPremiumFile: (url: URL) => Promise<boolean>,
 ): Promise<number> {
   const bitrates = listVideoRepresentations(parseXml(text)).map(async (element) => {
-    let segmentUrl: URL;
+    let segmentUrls: URL[];
     try {
-      segmentUrl = resolveFirstSegment(element, url);
+      segmentUrls = sampleSegmentUrls(element, url);
     } catch {
       return Infinity; // No player can load it either.
     }
-    return (await isPremiumFile(segmentUrl)) ? Number(element.getAttribute("bandwidth")) : Infinity;
+    return (await Promise.all(segmentUrls.map(isPremiumFile))).includes(true)
+      ? Number(element.getAttribute("bandwidth"))
+      : Infinity;
   });
   return Math.min(...(await Promise.all(bitrates)));
 }
@@ -62,7 +64,8 @@ function listVideoRepresentations(root: ParentNode): Element[] {
   );
 }
 
-function resolveFirstSegment(representation: Element, mpdUrl: string): URL {
+/** A list may share its start or its end with a free rendition, whereas a template shares all of its segments or none. */
+function sampleSegmentUrls(representation: Element, mpdUrl: string): URL[] {
   /** The Representation and its ancestors, the innermost first. */
   const levels: Element[] = [];
   for (let level: Element | null = representation; level; level = level.parentElement) levels.push(level);
@@ -83,11 +86,16 @@ function resolveFirstSegment(representation: Element, mpdUrl: string): URL {
     Number: findInherited("SegmentTemplate", (element) => element.getAttribute("startNumber")) ?? "1",
     Time: findInherited("SegmentTemplate", (element) => element.querySelector("S")?.getAttribute("t")) ?? "0",
   };
-  const uri =
-    findInherited("SegmentList", (element) => element.querySelector("SegmentURL")?.getAttribute("media")) ??
-    findInherited("SegmentTemplate", (element) => element.getAttribute("media"))?.replace(
-      /\$(\w*)(?:%(\d{0,2})d)?\$/g,
-      (_, name: string, width = "0") => (values[name] ?? "").padStart(Number(width), "0"),
+  const listed = findChildren("SegmentList")
+    .find((list) => list?.querySelector("SegmentURL"))
+    ?.querySelectorAll("SegmentURL");
+  if (listed)
+    return [0, listed.length >> 1, listed.length - 1].map(
+      (index) => new URL(listed[index]?.getAttribute("media") ?? "", base),
     );
-  return new URL(uri ?? "", base);
+  const uri = findInherited("SegmentTemplate", (element) => element.getAttribute("media"))?.replace(
+    /\$(\w*)(?:%(\d{0,2})d)?\$/g,
+    (_, name: string, width = "0") => (values[name] ?? "").padStart(Number(width), "0"),
+  );
+  return [new URL(uri ?? "", base)];
 }

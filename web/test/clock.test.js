@@ -46,12 +46,20 @@ test("a step of the clock does not restore an entitlement that had ended", (t) =
   assert.equal(holder.current, undefined);
 });
 
-test("a gateway's time ends an entitlement on a slow clock, and an early one does not extend it", (t) => {
-  const { holder, expiresAtMs } = createHolder(t, -60_000);
-  // The last quote came before the end.
-  holder.recordReply(expiresAtMs, true);
-  for (const timeMs of [expiresAtMs + 60_000, expiresAtMs - HOUR_MS, NaN]) {
+test("a gateway's time shortens an entitlement on a slow clock, and an early one does not extend it", (t) => {
+  const { holder, expiresAtMs } = createHolder(t, 60_000);
+  for (const timeMs of [expiresAtMs - 60_000, expiresAtMs - HOUR_MS, NaN]) {
     holder.recordServerTime(timeMs);
-    assert.equal(holder.current, undefined);
+    assert.ok(holder.remainingMs > 0 && holder.remainingMs <= 60_000);
   }
 });
+
+for (const isEntitled of [true, false]) {
+  test(`a gateway's time after the end leaves the entitlement to a quote that ${isEntitled ? "has" : "lacks"} it`, (t) => {
+    const { holder, expiresAtMs } = createHolder(t, HOUR_MS);
+    holder.recordServerTime(expiresAtMs + HOUR_MS);
+    assert.deepEqual([holder.current !== undefined, holder.takeDueCheck()], [true, true]);
+    holder.recordReply(expiresAtMs, isEntitled);
+    assert.equal(holder.current !== undefined, isEntitled);
+  });
+}

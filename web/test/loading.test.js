@@ -106,13 +106,19 @@ describe("a page's loading", { skip: findSkipReason("chrome"), concurrency: 4 },
     assert.deepEqual([viewer.state.forgedAppendCount, oldUploader.state.statistics.earned], [0, 0]);
   });
 
-  for (const player of ["hls", "videojs"]) {
-    test(`player ${player} plays a title that is published again while its old manifest is cached`, async (t) => {
-      const viewer = await createViewer(t, { player, title: `cached-${player}` });
-      viewer.cdn.intercept = createManifestCache();
-      await publishTitle(site.cluster, `cached-${player}`, { form: "short" });
+  for (const [player, cache] of ["hls", "videojs"].flatMap((player) => [
+    [player, "browser"],
+    [player, "cdn"],
+  ])) {
+    test(`player ${player} plays a title that is published again while its old manifest is cached in the ${cache}`, async (t) => {
+      const viewer = await createViewer(t, { player, title: `cached-${player}-${cache}` });
+      viewer.cdn.intercept =
+        cache === "cdn"
+          ? createManifestCache()
+          : ({ path }) => path.endsWith(".manifest") && { headers: { "Cache-Control": "max-age=600" } };
+      await publishTitle(site.cluster, `cached-${player}-${cache}`, { form: "short" });
       await (await viewer.open(browser)).waitForPosition(0.1);
-      await publishTitle(site.cluster, `cached-${player}`, { form: "advert" });
+      await publishTitle(site.cluster, `cached-${player}-${cache}`, { form: "advert" });
       await viewer.page.goto("about:blank");
       await viewer.page.goto(viewer.pageUrl);
       await viewer.waitUntil(
@@ -290,7 +296,7 @@ describe("a page's loading", { skip: findSkipReason("chrome"), concurrency: 4 },
   });
 
   for (const [name, title, expectedCodes] of [
-    ["a stitched playlist cannot add a key to a clear title", "short", ["not_listed"]],
+    ["a stitched playlist cannot add a key to a clear title", "short", ["failed", "not_listed"]],
     ["expected failure, K176: a stitched playlist can replace the key of an encrypted title", "keyed", []],
   ]) {
     test(name, async (t) => {
@@ -299,10 +305,17 @@ describe("a page's loading", { skip: findSkipReason("chrome"), concurrency: 4 },
       [config.options.titleUrl, config.url] = [config.url, `${cdn.url}/stitched.m3u8`];
       const body = `#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-KEY:METHOD=AES-128,URI="false.key",IV=0x${"01".repeat(16)}
 #EXTINF:2,\n${title}/chunk-stream0-00001.m4s\n#EXT-X-ENDLIST\n`;
-      cdn.intercept = ({ path }) => ({ "/stitched.m3u8": { body }, "/false.key": { body: "0".repeat(16) } })[path];
+      const plans = { "/stitched.m3u8": { body }, "/false.key": { body: "0".repeat(16) } };
+      // An outage of a signed playlist, which outlasts the first retries, must not count as its absence.
+      let failureCount = 0;
+      cdn.intercept = ({ path }) =>
+        path === "/short/media_0.m3u8" && ++failureCount <= 4 ? { status: 503 } : plans[path];
       await viewer.open(browser);
       const isKeyRequested = () => cdn.requests.some(({ path }) => path === "/false.key");
-      await viewer.waitUntil("it requests the key or fails", ({ errors }) => isKeyRequested() || errors.length > 0);
+      await viewer.waitUntil(
+        "it requests the key or fails",
+        () => isKeyRequested() || viewer.errorCodes.includes("not_listed"),
+      );
       assert.deepEqual([viewer.errorCodes, isKeyRequested()], [expectedCodes, expectedCodes.length === 0]);
     });
   }
