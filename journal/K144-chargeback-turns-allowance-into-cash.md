@@ -14,7 +14,8 @@ arrived before the refund repaid that debt, and the refund was then cash.
 **Cost.** The result has such cash in `pending` and not in `amount`. The changelog gives that upgrade step.
 
 The history checker assumed that a chargeback takes all at once, and failed. It now requires a constant sum of `amount` and `pending`, and allows a balance to exceed
-the model's by a part of the reported `pending` that only falls and never exceeds the escrow. Without pending cash, it is as exact as before.
+the model's by a part of the chargebacks that only falls and never exceeds the escrow. From a balance without escrow on, it is as exact as before.
+The reported `pending` is no bound, because the reply may come from the broker's own retry.
 
 **What remains.** A tester of this fix, which is a model, showed the same exchange across classes. If the deposit is spent and the other class is in escrow, the chargeback records debt, which a deposit of
 either class repays before the refund. A lot has one class and one reference, so waiting for both needs two lots for one chargeback. There was no time to build and test that.

@@ -61,5 +61,5 @@ were in the use of version 3's lists, so only deposits from before the upgrade w
 The first cause explains both seeds. A new seeded test of histories that span versions 2 to 4 found the other two: 60 of 50,000 accounts lost too much before the fixes, and none of 250,000 after them.
 The model exempts no seed, and passed with 1,500. See `TestChargebacksOfDowngradedAndCancelledTopUpsLeaveNoDebt` and `TestChargebacksAfterAnUpgradeTakeNoMoreThanTheDeposits`.
 
-`TestRefundedChainsChangeNoOutcomeOfTheOracle` gives up on an account that has the remaining excess and then uses more than the oracle holds. The two histories differ from there on, and the
+`TestRefundedChainsChangeNoOutcomeOfTheOracle` lowers its bound by what an account with the remaining excess uses beyond the oracle's credit. The two histories differ from there on, and the
 ledger's corrections rightly find deposits that the oracle has spent on that debt. One of 100,000 accounts showed it.

@@ -267,7 +267,8 @@ func TestRefundedChainsChangeNoOutcomeOfTheOracle(t *testing.T) {
 		var chains []payword.Terms
 		var trace []string
 		// While a correction waits, a chargeback records debt for earnings in escrow. See TestCorrectionTakesADepositThatRepaidDebtForEscrowedEarnings.
-		mayExceed := false
+		// If the account uses that excess, the oracle records debt, and has that much less of later deposits for corrections to take.
+		mayExceed, unfundedUse := false, int64(0)
 		for range 3 + random.IntN(20) {
 			if usable := account.computeUsable(class); usable > 0 && random.IntN(2) == 0 {
 				chains = append(chains, account.escrowAmount(usable-random.Int64N(2)*random.Int64N(usable), 1))
@@ -279,8 +280,8 @@ func TestRefundedChainsChangeNoOutcomeOfTheOracle(t *testing.T) {
 			step := account.drawStep(random, class)
 			followsWaitingCorrection := step.name == "chargeback" && class == payword.Cash && account.initialEarnings > 0 && account.hasPendingAdjustment()
 			debt := account.debt
-			if account.sendStep(step); mayExceed && step.name == "use" && account.debt > debt {
-				return // The account has used that excess, which the oracle cannot fund.
+			if account.sendStep(step); mayExceed && step.name == "use" {
+				unfundedUse += account.debt - debt
 			}
 			mayExceed = mayExceed || followsWaitingCorrection && account.getBalance(account.account).Debt > account.debt
 			trace = append(trace, fmt.Sprint(account.steps[len(account.steps)-1], account.getBalance(account.account)))
@@ -288,7 +289,7 @@ func TestRefundedChainsChangeNoOutcomeOfTheOracle(t *testing.T) {
 		for _, terms := range chains {
 			account.redeemChain(terms, 0, true)
 		}
-		if total, expected := computeTotal(account.getBalance(account.account)), computeTotal(account.computeBalance()); total < expected || total > expected && !mayExceed {
+		if total, expected := computeTotal(account.getBalance(account.account)), computeTotal(account.computeBalance()); total < expected-unfundedUse || total > expected && !mayExceed {
 			t.Fatalf("%q with earnings of %d left %d, expected %d", trace, account.initialEarnings, total, expected)
 		}
 	})

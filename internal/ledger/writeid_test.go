@@ -132,3 +132,22 @@ func TestEqualDepositsWithoutACallIDShareARefusalUntilTheReferenceIsUsed(t *test
 	expectEqual(t, "Duplicate afterwards", send(scope).Duplicate, true)
 	expectEqual(t, "cash", f.getBalance(payer).Cash, deposit.Amount)
 }
+
+// No broker sends entry counts, but stored logs have them.
+func TestScopeWithEntryCountsIsReplayed(t *testing.T) {
+	f := newOracleFixture(t)
+	sendUnfreeze := func(earlierCount, count uint64) protocol.Code {
+		request := buildAttempt(f.makeReference(), &op.SetFrozen{Account: payer})
+		request.WriteScope = op.WriteScope{Group: [16]byte{1}, EntryCount: count, EarlierEntryCount: earlierCount}
+		return f.applyBatch(0, func(b *Batch) { b.AppendRequest(request) }).Code
+	}
+	before := f.shards[0].entryCount
+	sendUnfreeze(before, before)
+	f.applyOperation(&op.SetFrozen{Account: payer, Frozen: true})
+	after := f.shards[0].entryCount
+	expectEqual(t, "code of an earlier attempt", sendUnfreeze(before, before), protocol.CodeOK)
+	expectEqual(t, "code after a slow read", sendUnfreeze(before, after), protocol.CodeUnavailable)
+	expectEqual(t, "Frozen after both", f.shards[0].Account(payer).Frozen, true)
+	expectEqual(t, "code of a later call", sendUnfreeze(after, after), protocol.CodeOK)
+	expectEqual(t, "Frozen after it", f.shards[0].Account(payer).Frozen, false)
+}

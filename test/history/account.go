@@ -105,7 +105,7 @@ func (s *accountState) applyOnce(o *Operation, totalStepCount int) (violation *V
 	default:
 		violation = s.checkBilling(o)
 		if s.funds[o.Deposit.Class] += o.computeChange(); o.Kind == KindChargeback {
-			s.maxPending += o.computeMaxPending()
+			s.maxPending += o.Deposit.Amount // The reply may be that of the broker's own retry, and so have less.
 		}
 	}
 	return violation

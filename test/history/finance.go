@@ -111,14 +111,6 @@ func (o *Operation) computeChange() int64 {
 	}
 }
 
-// computeMaxPending returns the most that an acknowledged chargeback can have left pending when it took effect.
-func (o *Operation) computeMaxPending() int64 {
-	if o.findUnknownAttempt() != nil {
-		return o.Deposit.Amount
-	}
-	return o.findDefiniteAttempt().Pending
-}
-
 // checkBilling checks the amount of an operation of billing that is about to take effect.
 func (s *accountState) checkBilling(o *Operation) *Violation {
 	change, requested, funds := o.computeChange(), o.Deposit.Amount, s.funds[o.Deposit.Class]
