@@ -18,3 +18,4 @@ A saved route never lets a file pass unverified, so an advert that `watch` relay
 **Cost.** One small file is written for each playlist that changes it. It has no query, but may hold a token that is part of a path or of a variable, so only its owner can read it.
 
 **Test.** `TestRedirectedTitleWithVariablesPlaysAfterRestarts`. The tester's script passes.
+A tester (a model) also saw that a redirect could give a saved URL to another file of the title. That is refused until a player starts again, as `TestRedirectCannotReplaceAFileOfTheRunBefore` shows.

@@ -191,6 +191,32 @@ func TestRedirectCannotReplaceOneFileByAnother(t *testing.T) {
 	}
 }
 
+func TestRedirectCannotReplaceAFileOfTheRunBefore(t *testing.T) {
+	files := signFiles(t, map[string]string{
+		"master.m3u8": "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\na/v.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\nb/v.m3u8\n",
+		"a/v.m3u8":    formatMedia("0.ts"), "a/0.ts": "a", "b/v.m3u8": formatMedia("0.ts"), "b/0.ts": "b",
+	})
+	content := startCDN(t)
+	content.addFiles("/t/", files)
+	content.addFiles("/edge/", map[string]string{"v.m3u8": files["a/v.m3u8"], "0.ts": "b"})
+	content.setIntercept(func(writer http.ResponseWriter, request *http.Request) bool {
+		isMoved := request.URL.Path == "/t/a/v.m3u8" || request.URL.Path == "/t/b/v.m3u8"
+		if isMoved {
+			http.Redirect(writer, request, "/edge/v.m3u8", http.StatusFound)
+		}
+		return isMoved
+	})
+	fixture := newFixture(t, content.URL+"/t/")
+	viewer, firstURL := fixture.startViewer(t)
+	variants := listURLs(t, viewer.FormatEntryURL(firstURL))
+	firstSegment := listURLs(t, variants[0])[0]
+	testutil.RequireNoError(t, viewer.Close(t.Context()))
+
+	_, baseURL := fixture.startViewer(t)
+	_, _, _ = fetchFile(t, strings.Replace(variants[1], firstURL, baseURL, 1)) // It must not change the meaning of firstSegment.
+	requireStatus(t, strings.Replace(firstSegment, firstURL, baseURL, 1), http.StatusBadGateway)
+}
+
 func TestRedirectCannotAddLinesThroughAVariable(t *testing.T) {
 	for _, separator := range []string{"\x00", "\u2028", "\n"} {
 		content := startCDN(t)
