@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"github.com/novellastream/chunkpay/payword"
@@ -78,6 +79,10 @@ func (b *stepBuilder) buildRedemption(redemption *payword.Redemption, result *pr
 
 func (b *stepBuilder) addUnknownSteps(o *Operation) {
 	unknown, definite := o.findUnknownAttempt(), o.findDefiniteAttempt()
+	if unknown == nil && o.isAppliedOnce() && strings.HasSuffix(definite.Endpoint, "/http") {
+		// A gateway repeats an HTTP request whose outcome is unknown, so the balance in the reply may be later than the effect.
+		unknown = definite
+	}
 	if unknown == nil || definite == nil || o.Invalid != "" {
 		return
 	}
