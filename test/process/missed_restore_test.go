@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
@@ -115,4 +116,9 @@ func TestGatewayFollowsARestoreOnNewHosts(t *testing.T) {
 	h.requireOutput("restore", true, "Restored")
 	h.restartBrokers()
 	testutil.RequireEqual(t, "cash", h.readBalance(viewer).Cash, 1000)
+	restoredAdmin := testutil.Must(adminclient.New(h.Config, ""))
+	testutil.WaitUntil(t, time.Minute, "the gateways send their heartbeats to the new hosts", func() bool {
+		status, err := restoredAdmin.GetStatus(h.ctx)
+		return err == nil && len(status.Gateways) == gatewayCount
+	})
 }

@@ -21,7 +21,12 @@ func followBrokers(ctx context.Context, cluster *config.Cluster, state *hoststat
 	var senders sync.WaitGroup
 	defer senders.Wait()
 	cancelFunctions := map[config.Node]context.CancelFunc{}
+	current := router.FollowConfiguration(cluster, config.PoolIdentity)
 	for ; ctx.Err() == nil; _ = sleep.For(ctx, brokerPollInterval) {
+		// A restore may have moved every broker.
+		if current != nil && current.Peek().Restore != cluster.Restore {
+			cluster = current.Peek()
+		}
 		brokers := slices.Clone(cluster.Brokers)
 		for _, broker := range state.ReadBrokers() {
 			brokers = append(brokers, router.ResolveBroker(cluster, broker))

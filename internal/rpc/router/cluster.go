@@ -41,7 +41,7 @@ func Connect(cluster *config.Cluster, network *mtls.Network, options Options) *R
 			r.SetAddresses(addresses)
 		}
 	}
-	if current := followConfiguration(cluster, network.Identity); current != nil {
+	if current := FollowConfiguration(cluster, network.Identity); current != nil {
 		options.getGenerations = func() (restore, override uint16) {
 			loaded := current.Peek()
 			return loaded.Restore.Generation, loaded.OverrideGeneration
@@ -61,9 +61,9 @@ func Connect(cluster *config.Cluster, network *mtls.Network, options Options) *R
 	return New(options)
 }
 
-// followConfiguration returns the configuration file of a gateway, the only node that keeps running
+// FollowConfiguration returns the configuration file of a gateway, the only node that keeps running
 // through a restore. It returns nil for a broker, or if cluster has no readable file.
-func followConfiguration(cluster *config.Cluster, identity config.Identity) *reload.Value[*config.Cluster] {
+func FollowConfiguration(cluster *config.Cluster, identity config.Identity) *reload.Value[*config.Cluster] {
 	if identity.Role != config.RoleGateway {
 		return nil
 	}
