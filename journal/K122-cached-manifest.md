@@ -15,13 +15,14 @@ so if the old manifest does not list that playlist.
 kept, and no player showed a frame. Until the first segment is looked up, the loader now accepts a later manifest if every playlist that it has verified
 also matches that one. After any later mismatch, it refreshes the manifest in the browser's cache, once for each title.
 
-**Equal playlists.** If every playlist before the first segment is equal in both publications, as an MPD may be, nothing shows that the cached manifest is old. So a page now has the browser revalidate the root at each
-opening. That costs a viewer who opens a title again one conditional request, beside that for the playlist. A CDN that obeys `max-age=0` in a request revalidates too.
+**What remains.** If every playlist before the first segment is equal in both publications, as an MPD may be, the changed segments are refused until the
+title is opened again. Replacing the manifest then would need a comparison of all delivered segments, and a restart of the session under pending reads. That could store a chunk under the ID of another publication, and was not attempted.
 
-**Rejected.** Replacing the manifest after a segment has failed needs a restart of the session under pending reads, which could store a chunk under the ID of another publication.
+**A fix that was undone.** Fetching the root with the cache mode `no-cache` made such a title play at once. But the browser then sends `Cache-Control: max-age=0` at every opening, so a CDN that obeys it would pass a premiere's
+whole audience to the origin. `web/test/differential.js` forbids that header, and failed. `no-store` and `reload` send a stronger one, and `only-if-cached` works only on the page's own origin.
 
-**Tests.** In `web/test/loading.test.js`: "plays a title that is published again while its old manifest is cached", "a cached manifest is replaced ..." and "a publication that keeps every playlist ...".
-The browser's cache no longer leads to the replacement of a manifest, so the first also runs with the old one in the test's CDN, and the second only so.
+**Tests.** In `web/test/loading.test.js`: "plays a title that is published again while its old manifest is cached", "a cached manifest is replaced ..." and
+"expected failure, K122".
 
 The test "a title that is published again before Play ..." timed out in some runs, with and without this change. Its second uploader buffered only 4 s ahead, as a viewer
 does that waits for peers. Both uploaders now fill their buffer with `originOnly`, and then switch peers on. The assertions are unchanged.

@@ -1,7 +1,6 @@
 import type { Bytes } from "./crypto.js";
 import type { EntitlementHolder } from "./entitlement.js";
 import { ManifestUnavailableError, OriginError, TIMEOUT_STATUS } from "./errors.js";
-import { ROOT_PATH } from "./manifest.js";
 import { type HttpRequest, type HttpResponse, isSuccess, type PlayerRequest } from "./player.js";
 import type { Options } from "./types.js";
 
@@ -102,9 +101,7 @@ export class Cdn {
 
   async #fetchOnce(url: string, isStale: boolean): Promise<HttpResponse> {
     const { credentials, prepareRequest } = this.#options;
-    // A page's name is its hash. A cached root may be of an earlier publication, which equal playlists would not show.
-    const cache = isStale ? "reload" : new URL(url).pathname.endsWith(ROOT_PATH) ? "no-cache" : "default";
-    const original = new Request(url, { credentials, cache });
+    const original = new Request(url, { credentials, cache: isStale ? "reload" : "default" });
     // Without an await, the request is in transit while the page constructs its player.
     const request = prepareRequest ? await prepareRequest(original) : original;
     const controller = new AbortController();

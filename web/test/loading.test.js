@@ -7,6 +7,7 @@ import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { findSkipReason, launchBrowser } from "./browser.js";
+import { waitUntil } from "./cluster.js";
 import { ADD_CLONE, awaitSteering, isSecondHost, signUris } from "./site/chains.js";
 import { GatewayProxy } from "./site/gateway-proxy.js";
 import { Site } from "./site/site.js";
@@ -14,19 +15,6 @@ import { encodeTitle, parseSegmentNumber, publishTitle } from "./site/titles.js"
 
 const MARKER = "first publication";
 const THUMBNAIL_COUNT = 300;
-
-const cacheInBrowser = ({ path }) => ({
-  headers: { "Cache-Control": path.endsWith(".manifest") ? "max-age=600" : "no-store" },
-});
-
-/** Returns the `intercept` of a CDN that repeats its first manifest until a request has the directive no-cache. */
-function createManifestCache() {
-  let cached;
-  return ({ path, headers }) => {
-    if (headers["cache-control"] === "no-cache") cached = undefined;
-    return path.endsWith(".manifest") && { alter: (data) => (cached ??= data) };
-  };
-}
 
 describe("a page's loading", { skip: findSkipReason("chrome"), concurrency: 4 }, () => {
   let site, browser;
@@ -106,19 +94,14 @@ describe("a page's loading", { skip: findSkipReason("chrome"), concurrency: 4 },
     assert.deepEqual([viewer.state.forgedAppendCount, oldUploader.state.statistics.earned], [0, 0]);
   });
 
-  for (const [player, cache] of ["hls", "videojs"].flatMap((player) => [
-    [player, "browser"],
-    [player, "cdn"],
-  ])) {
-    test(`player ${player} plays a title that is published again while its old manifest is cached in the ${cache}`, async (t) => {
-      const viewer = await createViewer(t, { player, title: `cached-${player}-${cache}` });
-      viewer.cdn.intercept =
-        cache === "cdn"
-          ? createManifestCache()
-          : ({ path }) => path.endsWith(".manifest") && { headers: { "Cache-Control": "max-age=600" } };
-      await publishTitle(site.cluster, `cached-${player}-${cache}`, { form: "short" });
+  for (const player of ["hls", "videojs"]) {
+    test(`player ${player} plays a title that is published again while its old manifest is cached`, async (t) => {
+      const viewer = await createViewer(t, { player, title: `cached-${player}` });
+      viewer.cdn.intercept = ({ path }) =>
+        path.endsWith(".manifest") && { headers: { "Cache-Control": "max-age=600" } };
+      await publishTitle(site.cluster, `cached-${player}`, { form: "short" });
       await (await viewer.open(browser)).waitForPosition(0.1);
-      await publishTitle(site.cluster, `cached-${player}-${cache}`, { form: "advert" });
+      await publishTitle(site.cluster, `cached-${player}`, { form: "advert" });
       await viewer.page.goto("about:blank");
       await viewer.page.goto(viewer.pageUrl);
       await viewer.waitUntil(
@@ -130,9 +113,11 @@ describe("a page's loading", { skip: findSkipReason("chrome"), concurrency: 4 },
   }
 
   /** Opens a title, publishes it again with `edits`, and opens it again with the first manifest in the cache. */
-  async function reopenAfterPublication(t, title, edits, intercept) {
+  async function reopenAfterPublication(t, title, edits) {
     const viewer = await createViewer(t, { title });
-    viewer.cdn.intercept = intercept;
+    viewer.cdn.intercept = ({ path }) => ({
+      headers: { "Cache-Control": path.endsWith(".manifest") ? "max-age=600" : "no-store" },
+    });
     await publishTitle(site.cluster, title, { form: "short" });
     await (await viewer.open(browser)).waitForPosition(0.1);
     await publishTitle(site.cluster, title, { form: "short", edits });
@@ -141,22 +126,25 @@ describe("a page's loading", { skip: findSkipReason("chrome"), concurrency: 4 },
     return viewer;
   }
 
-  async function expectPlayback(viewer) {
+  test("a cached manifest is replaced if a new publication keeps only the top playlist", async (t) => {
+    const addLine = (text) => `${text}\n`;
+    const viewer = await reopenAfterPublication(t, "equal-top", { "media_0.m3u8": addLine, "media_1.m3u8": addLine });
     const isPlaying = () => viewer.page.evaluate(() => document.querySelector("video").currentTime > 1);
     await viewer.waitUntil("it plays or fails", ({ errors }) => errors.length > 0 || isPlaying());
     assert.deepEqual(viewer.state.errors, []);
-  }
-
-  test("a cached manifest is replaced if a new publication keeps only the top playlist", async (t) => {
-    const addLine = (text) => `${text}\n`;
-    const edits = { "media_0.m3u8": addLine, "media_1.m3u8": addLine };
-    await expectPlayback(await reopenAfterPublication(t, "equal-top", edits, createManifestCache()));
   });
 
-  test("a publication that keeps every playlist plays although the browser has cached the old manifest", async (t) => {
+  test("expected failure, K122: a publication that keeps every playlist plays only at the second opening", async (t) => {
     const data = await readFile(join(await encodeTitle("short"), "chunk-stream0-00001.m4s"));
     const edits = { "chunk-stream0-00001.m4s": () => data.fill(MARKER, data.length - 100, data.length - 10) };
-    await expectPlayback(await reopenAfterPublication(t, "equal-playlists", edits, cacheInBrowser));
+    const viewer = await reopenAfterPublication(t, "equal-playlists", edits);
+    await viewer.waitUntil("it reports an error", ({ errors }) => errors.length > 0);
+    assert.deepEqual(viewer.errorCodes, ["integrity"]);
+    const hasNewManifest = async (url) => {
+      const readManifest = async (cache) => (await fetch(new URL("chunkpay.manifest", url), { cache })).text();
+      return (await readManifest("force-cache")) === (await readManifest("no-store"));
+    };
+    await waitUntil("the cache has the new manifest", () => viewer.page.evaluate(hasNewManifest, viewer.config.url));
   });
 
   test("a title with a base URL and many auxiliary files plays", async (t) => {
