@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -135,12 +134,8 @@ func TestStatementOfAnAccountWith300000Items(t *testing.T) {
 	for index := range deposits {
 		deposits[index] = admin.Deposit{Account: "reseller", Amount: 1, Class: payword.Cash, Reference: fmt.Sprint("order-", index)}
 	}
-	// Under the race detector, one shard cannot apply a client's 60,000 concurrent items within the timeouts.
-	for batch := range slices.Chunk(deposits, 2000) {
-		_, err := h.admin.Deposit(t.Context(), batch)
-		testutil.RequireNoError(t, err)
-	}
-	output, err := h.bindTest(t).runCommand("statement reseller --json")
+	testutil.Must(h.admin.Deposit(h.ctx, deposits))
+	output, err := h.runCommand("statement reseller --json")
 	var statement history.Statement
 	if err != nil || json.Unmarshal([]byte(output), &statement) != nil {
 		t.Fatalf("statement ended with %v: %.300s", err, output)
