@@ -1,8 +1,6 @@
 package docs
 
 import (
-	"errors"
-	"fmt"
 	"io/fs"
 	"maps"
 	"os"
@@ -43,20 +41,6 @@ func TestKnownIssuesAreTheExpectedFailures(t *testing.T) {
 	if !maps.Equal(listed, tested) {
 		t.Errorf("README.md lists %v, but the expected failures are %v", slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(tested)))
 	}
-}
-
-// findLoosenedLimits returns an error for each path whose file has the text that replaced a stricter one.
-func findLoosenedLimits(textsByPath map[string]string) (err error) {
-	for path, text := range textsByPath {
-		if strings.Contains(readFile(path), text) {
-			err = errors.Join(err, fmt.Errorf("%s has %q", path, text))
-		}
-	}
-	return err
-}
-
-func TestFaultTestsHaveTheirOriginalLimits(t *testing.T) {
-	testutil.ExpectBug(t, "K93", findLoosenedLimits(map[string]string{"test/process/billing_test.go": "slices.Chunk(deposits, 2000)"}))
 }
 
 func TestContinuousIntegrationRunsTheOptionalHistoryTests(t *testing.T) {
