@@ -69,7 +69,9 @@ It is now ignored for only 30 s. Of four runs with that, one had a relapse. A lo
 
 ## What remains
 
-The queue still fills, and a wave whose queue fills at its very end would need about 160 s by the figures above. That and the latency during the return are [K174](K174-overload-latency-goals.md).
+The queue still fills, and a wave whose queue fills at its very end would need about 160 s by the figures above. 
+With a queue of 20 s, the testers' script took 100 to 110 s. But `TestCongestionEnds`, whose fault starts 25 s later, had 95% connected only after 181 to 188 s in six runs, and after 245 s in one before these fixes. Its queue stayed full for about 150 s instead of 80.
+That difference was not traced. The case is expected to fail, and CI does not run it. A last restart behind a queue of 2 s needed 450 s, and its count fell once by 27 viewers, which fails its test.
 
 ## Tests
 

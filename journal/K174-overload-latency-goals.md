@@ -4,6 +4,8 @@
 
 After a total cut, a connection resumes only at TCP's next retransmission, which takes up to 16 s. A lower limit [keeps a long queue full](K17-long-packet-queue.md), so that miss is the cost of its fix.
 
-**Open.** The scenarios keep their original limits, and a miss is marked as expected. [The documentation](../docs/overload.md#tests) has the figures.
+In a burst of 20,000 leavers, first commitments wait for seconds. The generator lagged by 3 s in those runs, so the brokers' part is not known. Behind nginx, joins that exceed the gateways' CPU delay redemptions, since nginx cannot hold joiners back.
 
-**Test.** `TestConnectionsOutlastATotalCut` is expected to fail, and fails if it meets its goal. The other scenarios miss only in some runs, so they log a miss.
+**Open.** The scenarios keep their original limits as expected failures, and enforce wider ones. [The documentation](../docs/overload.md#tests) has the figures.
+
+**Test.** `TestConnectionsOutlastATotalCut`, the large cases of `TestFirstCommitmentsPassABurstOfRedemptions`, and the nginx case of `TestJoinsBeyondTheGatewaysCPU`.

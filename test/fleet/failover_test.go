@@ -33,7 +33,7 @@ import (
 
 var (
 	failoverViewerCount = flag.Int("viewers", 12, "connected viewers, and logins, in each case of the failover test")
-	maxFailoverTime     = flag.Duration("max-failover-time", testTimeout, "limit on each request and login of the failover test; the goal of 6s needs a host with spare CPU")
+	maxFailoverTime     = flag.Duration("max-failover-time", 20*time.Second, "limit on each native request and login of the failover test; the goal of 6s needs a host with spare CPU")
 )
 
 // faultWindow is the time after a fault over which requests and logins are spread.
@@ -164,8 +164,8 @@ var hostFaults = map[string]hostFault{
 	}, func(p *hostPair) { p.areKeysWithheld.Store(false) }},
 }
 
-// measureFailover injects fault, requires that each viewer is then served within maxFailoverTime, and logs how long that takes.
-func (p *hostPair) measureFailover(fault hostFault, requestCount, loginCount int, create func() requester) {
+// measureFailover injects fault, requires that each viewer is then served, logs how long that takes, and returns the longest time.
+func (p *hostPair) measureFailover(fault hostFault, requestCount, loginCount int, create func() requester) (maxDuration time.Duration) {
 	groups := map[string][]requester{"requests": p.connectRequesters(requestCount, create)}
 	for range loginCount {
 		groups["logins"] = append(groups["logins"], create())
@@ -193,10 +193,9 @@ func (p *hostPair) measureFailover(fault hostFault, requestCount, loginCount int
 		slices.Sort(values)
 		count := len(values)
 		p.t.Logf("%d %s: median %v, p99 %v, maximum %v", count, name, values[count/2], values[count*99/100], values[count-1])
-		if values[count-1] > *maxFailoverTime {
-			p.t.Errorf("the slowest of the %s took %v, expected at most %v", name, values[count-1], *maxFailoverTime)
-		}
+		maxDuration = max(maxDuration, values[count-1])
 	}
+	return maxDuration
 }
 
 func runForEachFault(t *testing.T, run func(t *testing.T, faultName string, hasBalancer bool)) {
@@ -212,7 +211,9 @@ func TestOtherHostsServeWhatOneCannot(t *testing.T) {
 	runForEachFault(t, func(t *testing.T, faultName string, hasBalancer bool) {
 		t.Parallel()
 		p, fault := startHostPair(t, hasBalancer), hostFaults[faultName]
-		p.measureFailover(fault, *failoverViewerCount, *failoverViewerCount, p.newNativeRequester)
+		if duration := p.measureFailover(fault, *failoverViewerCount, *failoverViewerCount, p.newNativeRequester); duration > *maxFailoverTime {
+			t.Errorf("the slowest request or login took %v, expected at most %v", duration, *maxFailoverTime)
+		}
 		testutil.WaitUntil(t, testTimeout, "the faulty host fails its health check", func() bool { return !p.passesHealthCheck(p.faulty) })
 		p.waitForStatus(fault.summary + testutil.Must(os.Hostname()) + " at " + p.faulty.adminAddress)
 		fault.repair(p)

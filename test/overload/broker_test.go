@@ -91,16 +91,17 @@ func (f *fixture) throttleCPU(cpu int, share float64) (removeLimit func()) {
 type redemptionBurst struct {
 	prepareResource      func(*fixture) brokerResource
 	leaverCount, seconds int
-	expectedMissCause    string
+	// p99Ceiling, unless it is 0, replaces maxP99, which the burst is expected to miss.
+	p99Ceiling time.Duration
 }
 
 // The generator of one burst needs up to 12 cores, so the runs are sequential.
 func TestFirstCommitmentsPassABurstOfRedemptions(t *testing.T) {
-	const largeBurstMiss = "joiners wait for the brokers and the generator in a burst of this size"
 	for name, burst := range map[string]redemptionBurst{
-		"cpu":             {(*fixture).prepareBrokerCPU, 20_000, 5, largeBurstMiss},
-		"bandwidth":       {(*fixture).prepareBrokerBandwidth, 20_000, 5, largeBurstMiss},
-		"small-bandwidth": {(*fixture).prepareBrokerBandwidth, viewerCount, 8, ""},
+		"cpu":             {(*fixture).prepareBrokerCPU, 20_000, 5, 45 * time.Second},
+		"bandwidth":       {(*fixture).prepareBrokerBandwidth, 20_000, 5, 45 * time.Second},
+		"small-bandwidth": {(*fixture).prepareBrokerBandwidth, viewerCount, 8, 0},
+		"small-cpu":       {(*fixture).prepareBrokerCPU, viewerCount, 8, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			forEachVariant(t, func(t *testing.T, proxy proxyName) { startService(t, proxy).runRedemptionBurst(burst) })
@@ -131,7 +132,6 @@ func (f *fixture) runRedemptionBurst(burst redemptionBurst) {
 	f.waitForSecond(secondCount)
 	removeLimit()
 	line := f.finishBench()
-	line.expectedMissCause = burst.expectedMissCause
 
 	counters := line.sumSeconds(burstStart+1, burstEnd).Counters
 	f.t.Logf("the brokers use %.0f%% of %.3g a second, for %d redemptions and %d opens a second", 100*utilization, capacity,
@@ -139,8 +139,13 @@ func (f *fixture) runRedemptionBurst(burst redemptionBurst) {
 	if utilization < 0.8 {
 		f.t.Error("expected a use of at least 80%")
 	}
-	line.checkP99(measure.FirstCommitmentLatency, burstStart, burstEnd)
-	line.checkP99(measure.FirstCommitmentLatency, burstStart, burstStart+30)
+	for _, end := range []int{burstEnd, burstStart + 30} {
+		if burst.p99Ceiling > 0 {
+			line.expectP99Miss(measure.FirstCommitmentLatency, burstStart, end, burst.p99Ceiling)
+		} else {
+			line.checkP99(measure.FirstCommitmentLatency, burstStart, end)
+		}
+	}
 	redeemP99 := line.findP99(measure.RedeemLatency, burstStart, burstStart+30)
 	f.t.Logf("the p99 of the redemptions is %v, and that of the generator's lag %v", redeemP99, line.findP99(measure.GeneratorLag, burstStart, burstEnd))
 	if redeemP99 < 4*time.Second {

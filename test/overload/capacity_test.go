@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -85,11 +86,13 @@ func TestJoinsBeyondTheGatewaysCPU(t *testing.T) {
 		line := f.finishBench()
 		admittedRate := (line.countConnected(joinEnd) - line.countConnected(joinStart)) / (joinEnd - joinStart)
 		f.t.Logf("%d of %d joins a second are admitted", admittedRate, offeredRate)
-		if f.proxy == nginx {
-			line.expectedMissCause = "nginx cannot hold joiners back while the gateways lack CPU"
-		}
 		// The opens of a joiner include its wait for admission, so only redemptions are checked.
-		line.checkP99(measure.RedeemLatency, joinStart, joinEnd)
+		if f.proxy == nginx {
+			// nginx cannot hold joiners back while the gateways lack CPU.
+			line.expectP99Miss(measure.RedeemLatency, joinStart, joinEnd, 10*time.Second)
+		} else {
+			line.checkP99(measure.RedeemLatency, joinStart, joinEnd)
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		// Behind nginx, a join costs a gateway no TLS handshake.

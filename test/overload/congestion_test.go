@@ -93,13 +93,14 @@ func TestCongestionEnds(t *testing.T) {
 	for queueTime, maxSeconds := range map[time.Duration]int{shortQueueTime: 120, 2 * time.Second: 120, 10 * time.Second: 150, 20 * time.Second: 150} {
 		t.Run(fmt.Sprint("queue-", queueTime), func(t *testing.T) {
 			t.Parallel()
-			runVariants(t, func(_ *testing.T, f *fixture) {
+			runVariants(t, func(t *testing.T, f *fixture) {
 				line, faultEnd := f.runCongestion(queueTime, faultStart, 300)
-				line.checkConnections(faultEnd, 0.99, 300)
-				if queueTime >= 10*time.Second {
-					line.expectedMissCause = "the queue drains slowly, and the paused pairs then resume on a nearly full network"
+				testutil.RequireNoError(t, line.findConnectionViolation(faultEnd, 0.99, 300))
+				if queueTime == 20*time.Second {
+					testutil.ExpectBug(t, "K17", line.findConnectionViolation(faultEnd, 0.95, maxSeconds))
+				} else {
+					line.checkRecovery(faultEnd, 0.95, maxSeconds)
 				}
-				line.checkRecovery(faultEnd, 0.95, maxSeconds)
 				line.checkRecovery(faultEnd, 0.99, 300)
 			})
 		})
@@ -160,20 +161,16 @@ func (f *fixture) restartGateways(queueTime time.Duration, startSecond int) {
 
 func TestAudienceReturnsAfterEveryGatewayIsKilled(t *testing.T) {
 	t.Parallel()
-	for _, queueTime := range []time.Duration{shortQueueTime, 2 * time.Second} {
-		t.Run(fmt.Sprint("queue-", queueTime), func(t *testing.T) { testAudienceReturns(t, queueTime) })
+	for queueTime, observedSeconds := range map[time.Duration]int{shortQueueTime: 400, 2 * time.Second: 540} {
+		t.Run(fmt.Sprint("queue-", queueTime), func(t *testing.T) { testAudienceReturns(t, queueTime, observedSeconds) })
 	}
 }
 
-func testAudienceReturns(t *testing.T, queueTime time.Duration) {
+func testAudienceReturns(t *testing.T, queueTime time.Duration, observedSeconds int) {
 	t.Parallel()
 	runVariants(t, func(t *testing.T, f *fixture) {
-		const faultEnd, deadline = faultStart + restartSeconds, faultStart + 400
-		secondCount := deadline
-		if queueTime > shortQueueTime {
-			// This run can miss the deadline or fall back for a while, and must then still recover.
-			secondCount = faultStart + 540
-		}
+		const faultEnd = faultStart + restartSeconds
+		secondCount := faultStart + observedSeconds
 		f.startBench(buildWorkload(secondCount))
 		f.restartGateways(queueTime, faultStart)
 		// A viewer whose reset was lost still believes that it is connected, so the gateways count.
@@ -183,20 +180,12 @@ func testAudienceReturns(t *testing.T, queueTime time.Duration) {
 			counts = append(counts, f.sumGatewayMetric("viewers"))
 		}
 		line := f.finishBench()
-		if queueTime > shortQueueTime {
-			line.expectedMissCause = "the returning viewers can fill a long queue again"
-		}
 		t.Logf("the connected viewers, every %d s, are %v", windowSeconds, counts)
 		for index, count := range counts {
 			seconds := (index + 1) * windowSeconds
 			if int64(count) >= line.Measurements.Seconds[faultEnd+seconds].Counters[measure.WatchingViewers]*99/100 {
 				t.Logf("99%% are connected after %d s", seconds)
-				if faultEnd+seconds >= deadline {
-					line.reportLatencyMiss("the audience has returned at second %d, expected before second %d", faultEnd+seconds, deadline)
-				}
-				if !slices.IsSorted(counts[:index+1]) {
-					line.reportLatencyMiss("the count has fallen, expected a steady rise")
-				}
+				testutil.RequireEqual(t, "the count has risen steadily", slices.IsSorted(counts[:index+1]), true)
 				return
 			}
 		}

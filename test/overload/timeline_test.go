@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/report"
 )
@@ -22,19 +23,6 @@ type timeline struct {
 	t *testing.T
 	*report.Report
 	queueHistory []queueCounts
-	// expectedMissCause, unless it is empty, marks the latency goals of the run as expected to fail.
-	// Unlike testutil.ExpectBug, it allows a run to meet them, since only some runs miss.
-	expectedMissCause string
-}
-
-// reportLatencyMiss fails the test, unless the miss is expected.
-func (l *timeline) reportLatencyMiss(format string, arguments ...any) {
-	l.t.Helper()
-	if text := fmt.Sprintf(format, arguments...); l.expectedMissCause != "" {
-		l.t.Logf("expected failure, K174, because %s: %s", l.expectedMissCause, text)
-	} else {
-		l.t.Error(text)
-	}
 }
 
 func (l *timeline) checkSettlement() {
@@ -78,23 +66,33 @@ func (l *timeline) findRecoveryTime(faultEnd int, minShare float64) int {
 	return 0
 }
 
-// checkConnections requires minShare of the viewers to stay connected from maxSeconds after faultEnd. No miss is expected.
-func (l *timeline) checkConnections(faultEnd int, minShare float64, maxSeconds int) {
+// findConnectionViolation returns an error unless minShare of the viewers stay connected from maxSeconds after faultEnd.
+func (l *timeline) findConnectionViolation(faultEnd int, minShare float64, maxSeconds int) error {
 	l.t.Helper()
 	second := len(l.Measurements.Seconds)
 	for second > faultEnd && l.findConnectedShare(second-1) >= minShare {
 		second--
 	}
 	if l.t.Logf("%.0f%% are connected after %d s", 100*minShare, second-faultEnd); second-faultEnd > maxSeconds {
-		l.t.Errorf("expected at most %d s", maxSeconds)
+		return fmt.Errorf("%.0f%% are connected after %d s, expected at most %d s", 100*minShare, second-faultEnd, maxSeconds)
 	}
+	return nil
+}
+
+// expectP99Miss marks maxP99 as a goal that is missed, and still requires a p99 of at most ceiling.
+func (l *timeline) expectP99Miss(distribution measure.Distribution, from, to int, ceiling time.Duration) {
+	l.t.Helper()
+	if p99 := l.findP99(distribution, from, to); p99 > ceiling {
+		l.t.Errorf("the p99 of %s is %v, expected at most %v", distribution, p99, ceiling)
+	}
+	testutil.ExpectBug(l.t, "K174", l.findP99Violation(distribution, from, to))
 }
 
 func (l *timeline) checkRecovery(faultEnd int, minShare float64, maxSeconds int) {
 	l.t.Helper()
 	seconds := l.findRecoveryTime(faultEnd, minShare)
 	if l.t.Logf("%.0f%% are connected with a p99 of at most %v after %d s", 100*minShare, maxP99, seconds); seconds > maxSeconds {
-		l.reportLatencyMiss("the recovery time is %d s, expected at most %d s", seconds, maxSeconds)
+		l.t.Errorf("the recovery time is %d s, expected at most %d s", seconds, maxSeconds)
 	}
 }
 
@@ -110,7 +108,7 @@ func (l *timeline) findP99Violation(distribution measure.Distribution, from, to 
 func (l *timeline) checkP99(distribution measure.Distribution, from, to int) {
 	l.t.Helper()
 	if violation := l.findP99Violation(distribution, from, to); violation != nil {
-		l.reportLatencyMiss("%v", violation)
+		l.t.Error(violation)
 	}
 }
 

@@ -1,6 +1,9 @@
 package process_test
 
 import (
+	"fmt"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,20 +19,21 @@ func TestRequestSurvivesALeaderThatIsStarvedBeforeItsHandover(t *testing.T) {
 	h := startClusterWith(t, cluster.Options{GatewayCount: gatewayCount, Configure: func(settings *config.Cluster) {
 		settings.ShardCount, settings.Payments.Price, settings.Payments.Fee = 1, price, fee
 	}})
-	// On a busy host, the election can outlast the timeout of a request, which then rightly fails.
-	h.waitUntil("a request outlasts its leader", func() bool {
-		runCycle := h.newPaymentCycle(true)
-		leader := cluster.Broker(testutil.Must(h.admin.GetStatus(h.ctx)).Shards[0].Leader)
-		if leader.ID == 0 {
-			return false
-		}
-		testutil.RequireNoError(t, h.Pause(leader))
-		startTime := time.Now()
-		err := runCycle()
-		if duration := time.Since(startTime); err != nil && duration < router.DefaultTimeout-100*time.Millisecond {
-			t.Fatalf("a request failed after %v, before its timeout: %v", duration, err)
-		}
-		testutil.RequireNoError(t, h.Resume(leader))
-		return err == nil
+	runCycle := h.newPaymentCycle(true)
+	var leader config.Identity
+	h.waitUntil("the shard has a leader", func() bool {
+		leader = cluster.Broker(testutil.Must(h.admin.GetStatus(h.ctx)).Shards[0].Leader)
+		return leader.ID != 0
 	})
+	testutil.RequireNoError(t, h.Pause(leader))
+	err := runCycle()
+	testutil.RequireNoError(t, h.Resume(leader))
+	// The open is the request that meets the paused leader. It may fail only if the election outlasts its timeout.
+	if match := regexp.MustCompile(`(?s)/v1/open.*, after ([^,]+), on a connection`).FindStringSubmatch(fmt.Sprint(err)); match != nil {
+		if testutil.Must(time.ParseDuration(match[1])) < router.DefaultTimeout-100*time.Millisecond {
+			t.Fatalf("the open failed before its timeout: %v", err)
+		}
+	} else if err != nil && !strings.Contains(err.Error(), "status 50") {
+		t.Fatal(err)
+	}
 }

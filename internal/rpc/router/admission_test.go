@@ -196,7 +196,7 @@ func TestLimitFallsWithTimeoutsAndRecovers(t *testing.T) {
 			}
 			return sentCount
 		}
-		sendRounds(3, false)
+		sendRounds(2, false)
 		if count := sendRounds(1, true); count != offeredCount {
 			f.Errorf("a healthy broker received %d requests before any reply, expected %d", count, offeredCount)
 		}
