@@ -22,3 +22,5 @@ either class repays before the refund. A lot has one class and one reference, so
 `TestChargebackOfAllowanceExchangesNoLaterTopUpForCashInEscrow` is expected to fail.
 
 **Tests.** `TestChargebackOfCashInEscrowTakesAllowanceOnlyForRedeemedTokens` and `TestAllowanceAfterAChargebackOfEscrowedCashStaysAllowance`.
+
+A reviewer (a model) showed that the checker then accepted a stale read after a chargeback with nothing pending. Each reply's `pending` now bounds all later reads.

@@ -93,11 +93,27 @@ func newExample() *example {
 	return e
 }
 
+// addChargeback takes 500 from the payer just before payerRead, and of that awaits pending from escrow.
+func (e *example) addChargeback(pending, readCash int64) {
+	end := e.payerRead.Attempts[0].Call
+	e.Operations = append(e.Operations, &Operation{
+		ID: len(e.Operations), Kind: KindChargeback, Deposit: &admin.Deposit{Amount: 500, Class: payword.Cash},
+		Attempts: []Attempt{{Call: end - 200*time.Millisecond, Return: end - 100*time.Millisecond, Amount: 500, Pending: pending}},
+	})
+	e.payerRead.Attempts[0].Balance.Cash = readCash
+	e.settledRead.Attempts[0].Balance.Cash -= 500
+	getLastAttempt(e.spend).Balance.Cash -= 500
+	e.FinalBalances[payer].Cash -= 500
+	e.statement.Attempts = []Attempt{{Code: protocol.CodeUnavailable}}
+}
+
 func getLastAttempt(o *Operation) *Attempt { return &o.Attempts[len(o.Attempts)-1] }
 
 func TestValidHistoriesPass(t *testing.T) {
 	for name, change := range map[string]func(*example){
-		"the example": func(*example) {},
+		"the example":          func(*example) {},
+		"a chargeback":         func(e *example) { e.addChargeback(0, 3500) },
+		"a pending chargeback": func(e *example) { e.addChargeback(500, 4000) },
 		"a refund that is still on its way": func(e *example) {
 			*e.settledRead.Attempts[0].Balance = protocol.Balance{Cash: 4000, Escrow: 1000}
 		},
@@ -127,6 +143,7 @@ func TestEachRuleCanFail(t *testing.T) {
 		change       func(*example)
 	}{
 		{"repeat is credited again", RuleChain, func(e *example) { getLastAttempt(e.interim).Redeemed[0].CreditedCount = 4 }},
+		{"read misses a chargeback", RuleSettlement, func(e *example) { e.addChargeback(0, 4000) }},
 		{"final chain is acknowledged", RuleChain, func(e *example) { e.late.Attempts[0].Redeemed[0].Code = protocol.CodeOK }},
 		{"open chain is reported final", RuleChain, func(e *example) { getLastAttempt(e.interim).Redeemed[0].Code = protocol.CodeAlreadyFinal }},
 		{"stale read", RuleBalance, func(e *example) { e.payeeRead.Attempts[0].Balance = &protocol.Balance{} }},

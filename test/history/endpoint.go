@@ -187,6 +187,9 @@ func (e *adminEndpoint) send(ctx context.Context, sender *login, o *Operation, a
 	if err != nil {
 		return err
 	}
-	attempt.IsDuplicate, attempt.Amount = results[0].Duplicate, results[0].Amount+results[0].Pending
+	attempt.IsDuplicate, attempt.Amount, attempt.Pending = results[0].Duplicate, results[0].Amount, results[0].Pending
+	if o.Kind == KindChargeback {
+		attempt.Amount += attempt.Pending
+	}
 	return results[0].Err()
 }

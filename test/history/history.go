@@ -126,9 +126,10 @@ type Attempt struct {
 	// sent on a new or recently used connection, and its sender did not time out.
 	Delivered bool `json:",omitempty"`
 
-	// IsDuplicate and Amount are those of an admin.Result, but Amount includes its pending part, so that a repeat has the same.
+	// IsDuplicate, Amount and Pending are those of an admin.Result, but the Amount of a chargeback includes Pending, so that a repeat has the same.
 	IsDuplicate bool                    `json:",omitempty"`
 	Amount      int64                   `json:",omitempty"`
+	Pending     int64                   `json:",omitempty"`
 	Balance     *protocol.Balance       `json:",omitempty"`
 	Session     payword.SessionID       `json:",omitzero"`
 	Opened      []protocol.OpenResult   `json:",omitempty"`

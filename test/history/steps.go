@@ -29,7 +29,9 @@ type step struct {
 // stepBuilder turns the operations of one account into steps.
 type stepBuilder struct {
 	*checker
-	findLimit func(time.Duration) settlement
+	// chargebacks holds the acknowledged ones.
+	chargebacks []*Operation
+	findLimit   func(time.Duration) settlement
 	// chainStepCounts and writeStepCounts count the steps that use each entry of
 	// accountState, so that the last one can delete it.
 	chainStepCounts map[payword.ChainID]int
@@ -41,6 +43,11 @@ func (c *checker) buildSteps(account int) []step {
 	b := &stepBuilder{
 		checker: c, findLimit: c.buildSettlementLimits(account),
 		chainStepCounts: map[payword.ChainID]int{}, writeStepCounts: map[int]int{},
+	}
+	for _, o := range c.Operations {
+		if o.Account == account && o.Kind == KindChargeback && o.isAcknowledged() {
+			b.chargebacks = append(b.chargebacks, o)
+		}
 	}
 	for _, o := range c.Operations {
 		if o.Account != account {
@@ -113,8 +120,11 @@ func (b *stepBuilder) addReplyStep(o *Operation, attempt *Attempt) {
 		}
 	}
 	if attempt.Balance != nil {
-		limit := b.findLimit(attempt.Return)
-		transitions = append(transitions, func(s *accountState) *Violation { return s.observeBalance(*attempt.Balance, limit) })
+		limit, pendingLimit := b.findLimit(attempt.Return), b.findPendingLimit(attempt.Call)
+		transitions = append(transitions, func(s *accountState) *Violation {
+			s.maxPending = min(s.maxPending, pendingLimit)
+			return s.observeBalance(*attempt.Balance, limit)
+		})
 	}
 	if len(transitions) == 0 {
 		return
@@ -127,6 +137,18 @@ func (b *stepBuilder) addReplyStep(o *Operation, attempt *Attempt) {
 		}
 		return nil
 	}})
+}
+
+// findPendingLimit returns the most cash that chargebacks can await from now on. That amount only falls after a reply.
+func (b *stepBuilder) findPendingLimit(now time.Duration) (limit int64) {
+	for _, o := range b.chargebacks {
+		if reply := o.findDefiniteAttempt(); reply.Return < now {
+			limit += reply.Pending
+		} else {
+			limit += o.Deposit.Amount
+		}
+	}
+	return limit
 }
 
 // buildSettlementLimits returns a function for the most that can have left the

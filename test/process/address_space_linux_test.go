@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
@@ -34,8 +35,10 @@ func TestCommandRunsUnderALimitOnItsAddressSpace(t *testing.T) {
 		t.Errorf("the static binary, which the manual installs, ended with %v: %.300s", err, output)
 	}
 	var violation error
-	if output, err := runLimited("1"); err != nil {
+	if output, err := runLimited("1"); strings.Contains(output, "pthread_create failed") {
 		violation = fmt.Errorf("the binary with glibc ended with %w: %.100s", err, output)
+	} else if err != nil {
+		t.Fatalf("the binary with glibc ended with %v: %.300s", err, output)
 	}
 	testutil.ExpectBug(t, "K27", violation)
 }

@@ -134,7 +134,8 @@ func TestStatementOfAnAccountWith300000Items(t *testing.T) {
 	for index := range deposits {
 		deposits[index] = admin.Deposit{Account: "reseller", Amount: 1, Class: payword.Cash, Reference: fmt.Sprint("order-", index)}
 	}
-	testutil.Must(h.admin.Deposit(h.ctx, deposits))
+	_, err := h.admin.Deposit(h.ctx, deposits)
+	testutil.RequireNoError(t, err)
 	output, err := h.runCommand("statement reseller --json")
 	var statement history.Statement
 	if err != nil || json.Unmarshal([]byte(output), &statement) != nil {

@@ -42,10 +42,18 @@ func (h *harness) changePrice(connected *router.Router, newPrice uint32) {
 	h.waitForMetadata(connected, fmt.Sprint("price ", newPrice), func(metadata *wire.Metadata) bool { return metadata.Parameters.Price == newPrice })
 }
 
+// depositOnFirstShard funds new accounts until one is on shard 0.
+func (h *harness) depositOnFirstShard(amount int64) {
+	h.t.Helper()
+	h.waitUntil("shard 0 has the deposit", func() bool {
+		return testutil.Must(h.admin.GetAccount(h.ctx, h.createAccount(payword.Cash, amount))).Shard == 0
+	})
+}
+
 // restoreTwiceFromCopies restores twice after the paths of the cluster directory have been set back. A gateway's router,
 // a backup and a cursor survive the first restore. TestDiskFromBeforeARestoreIsRefused has the surviving disk.
 func restoreTwiceFromCopies(t *testing.T, expectedGeneration uint16, paths ...string) {
-	h := startOneShard(t)
+	h := startCluster(t)
 	surviving, copies, survivingDirectory := h.connectRouter(), t.TempDir(), t.TempDir()
 	h.requireOutput("backup", true, "Archived")
 	copyPaths(t, copies, os.DirFS(h.Config.Directory), paths...)
@@ -53,7 +61,7 @@ func restoreTwiceFromCopies(t *testing.T, expectedGeneration uint16, paths ...st
 	for _, newPrice := range []uint32{110, 120, 130} {
 		h.changePrice(surviving, newPrice)
 	}
-	h.createAccount(payword.Cash, 1111)
+	h.depositOnFirstShard(1111)
 	h.requireOutput("backup", true, "Archived")
 	cursor := h.readLastCursor()
 	copyPaths(t, survivingDirectory, os.DirFS(h.Config.Directory), "archive")
@@ -62,7 +70,7 @@ func restoreTwiceFromCopies(t *testing.T, expectedGeneration uint16, paths ...st
 	h.restoreFromArchive()
 	testutil.RequireEqual(t, "generation of the second restore", h.Config.Restore.Generation, expectedGeneration)
 	h.changePrice(surviving, 150)
-	h.createAccount(payword.Cash, 4242)
+	h.depositOnFirstShard(4242)
 	h.requireOutput("backup", true, "Archived")
 	h.requireOutput("events --shard 0 --after "+cursor, false, "a restore has discarded its entry")
 

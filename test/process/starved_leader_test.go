@@ -3,7 +3,6 @@ package process_test
 import (
 	"fmt"
 	"regexp"
-	"strings"
 	"testing"
 	"time"
 
@@ -33,7 +32,7 @@ func TestRequestSurvivesALeaderThatIsStarvedBeforeItsHandover(t *testing.T) {
 		if testutil.Must(time.ParseDuration(match[1])) < router.DefaultTimeout-100*time.Millisecond {
 			t.Fatalf("the open failed before its timeout: %v", err)
 		}
-	} else if err != nil && !strings.Contains(err.Error(), "status 50") {
-		t.Fatal(err)
+		t.Skipf("the election outlasted the timeout of the open: %v", err)
 	}
+	testutil.RequireNoError(t, err)
 }

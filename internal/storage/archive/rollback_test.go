@@ -88,7 +88,7 @@ func (c *testCluster) restoreTentatively(directory string) (abandonRestore func(
 }
 
 func TestAuditCrossesAnAbandonedRestore(t *testing.T) {
-	for seed := range uint64(2) {
+	for seed := range uint64(5) {
 		c, directory := newTestCluster(t, seed), t.TempDir()
 		c.upgradeToLatest()
 		c.runSteps(300)

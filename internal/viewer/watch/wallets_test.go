@@ -148,7 +148,7 @@ func (f *walletFixture) requireAccountedTokens() {
 			}
 		}
 	})
-	if f.reported.TokensLost+f.reported.TokensUnknown < uncreditedCount {
+	if f.reported.TokensLost > uncreditedCount || f.reported.TokensLost+f.reported.TokensUnknown < uncreditedCount {
 		f.t.Errorf("%d tokens are not credited, and %d were reported lost and %d unknown", uncreditedCount, f.reported.TokensLost, f.reported.TokensUnknown)
 	}
 }
