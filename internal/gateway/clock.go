@@ -52,7 +52,9 @@ func (s *Server) followClock(ctx context.Context) {
 		}
 		if nextPollAt = time.Now().Add(clockRetryInterval); hasMajority && offset == 0 {
 			nextPollAt = time.Now().Add(clockPollInterval)
-			s.clock.recordConfirmation()
+		}
+		if hasMajority {
+			s.clock.recordReference()
 		}
 		_, wasAgreed = s.clock.Read()
 	}

@@ -52,20 +52,22 @@ func TestGatewayWithAWrongClockUsesTheTimeOfTheBrokers(t *testing.T) {
 
 	issuer := testutil.Must(running.Config.LoadLoginIssuer())
 	client := &http.Client{Transport: &http.Transport{TLSClientConfig: testutil.Must(running.Config.LoadViewerTLS()), DisableKeepAlives: true}}
-	isServing := func() bool {
+	readBalance := func(tokenLifetime time.Duration) (status int) {
 		request := testutil.Must(http.NewRequestWithContext(ctx, http.MethodGet, "https://"+node.Address+"/v1/balance", nil))
-		request.Header.Set("Authorization", "Bearer "+testutil.Must(issuer.IssueToken("alice", time.Hour, auth.Claims{})))
+		request.Header.Set("Authorization", "Bearer "+testutil.Must(issuer.IssueToken("alice", tokenLifetime, auth.Claims{})))
 		response, err := client.Do(request)
 		if err != nil {
-			return false
+			return 0
 		}
 		defer response.Body.Close()
-		return response.StatusCode == http.StatusOK
+		return response.StatusCode
 	}
+	isServing := func() bool { return readBalance(time.Hour) == http.StatusOK }
 	testutil.WaitUntil(t, time.Minute, "a gateway that started 5 h ahead accepts a login", isServing)
 
 	// This is before the certificates' validity.
 	offset.Store(int64(-48 * time.Hour))
+	testutil.RequireEqual(t, "status of an expired token", readBalance(-time.Hour), http.StatusUnauthorized)
 	// The gateway then needs new connections to brokers.
 	stopBroker()
 	for _, action := range []func(config.Identity) error{running.Kill, running.Restart} {

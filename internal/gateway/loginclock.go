@@ -11,15 +11,15 @@ import (
 // either may be wrong. A time that is ahead refuses every viewer, so the later one needs further evidence.
 type loginClock struct {
 	*clusterclock.Clock
-	// confirmation is nil until both times have been equal.
-	confirmation atomic.Pointer[clockReading]
+	// reference is nil until the brokers have answered.
+	reference atomic.Pointer[clockReading]
 }
 
 type clockReading struct{ wallTime, monotonicTime time.Time }
 
-// recordConfirmation notes that the local time is the agreed one.
-func (c *loginClock) recordConfirmation() {
-	c.confirmation.Store(&clockReading{c.Now(), time.Now()})
+// recordReference keeps the current result of readExpiryTime, against which a later jump of either time shows.
+func (c *loginClock) recordReference() {
+	c.reference.Store(&clockReading{c.readExpiryTime(), time.Now()})
 }
 
 // readRange returns the local and the agreed time in ascending order.
@@ -36,12 +36,12 @@ func (c *loginClock) readLaterTime() time.Time {
 	return later
 }
 
-// readExpiryTime returns the earlier time, unless the time that has passed since the confirmation shows that it is behind.
+// readExpiryTime returns the earlier time, unless the time that has passed since the reference shows that it is behind.
 func (c *loginClock) readExpiryTime() time.Time {
 	earlier, later := c.readRange()
-	confirmation := c.confirmation.Load()
-	if confirmation == nil || later.Sub(earlier) <= clusterclock.Tolerance {
+	reference := c.reference.Load()
+	if reference == nil || later.Sub(earlier) <= clusterclock.Tolerance {
 		return earlier
 	}
-	return earlier.Add(min(max(confirmation.wallTime.Add(time.Since(confirmation.monotonicTime)).Sub(earlier), 0), later.Sub(earlier)))
+	return earlier.Add(min(max(reference.wallTime.Add(time.Since(reference.monotonicTime)).Sub(earlier), 0), later.Sub(earlier)))
 }

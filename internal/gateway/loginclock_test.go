@@ -35,7 +35,7 @@ func TestNoWrongClockRefusesAValidLogin(t *testing.T) {
 			var offset time.Duration
 			clock := &loginClock{Clock: clusterclock.New(func() time.Time { return time.Now().Add(offset) })}
 			if testCase.isConfirmed {
-				clock.recordConfirmation()
+				clock.recordReference()
 			}
 			offset = testCase.localOffset
 			difference := testCase.brokerOffset - offset
