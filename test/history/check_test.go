@@ -143,7 +143,7 @@ func TestEachRuleCanFail(t *testing.T) {
 		change       func(*example)
 	}{
 		{"repeat is credited again", RuleChain, func(e *example) { getLastAttempt(e.interim).Redeemed[0].CreditedCount = 4 }},
-		{"read misses a chargeback", RuleSettlement, func(e *example) { e.addChargeback(0, 4000) }},
+		{"read misses a chargeback", RuleBalance, func(e *example) { e.addChargeback(0, 4000) }},
 		{"final chain is acknowledged", RuleChain, func(e *example) { e.late.Attempts[0].Redeemed[0].Code = protocol.CodeOK }},
 		{"open chain is reported final", RuleChain, func(e *example) { getLastAttempt(e.interim).Redeemed[0].Code = protocol.CodeAlreadyFinal }},
 		{"stale read", RuleBalance, func(e *example) { e.payeeRead.Attempts[0].Balance = &protocol.Balance{} }},

@@ -96,7 +96,7 @@ func (f *walletFixture) endProcess(process *walletProcess, isKilled bool) error 
 	f.reported.TokensLost += stats.TokensLost
 	f.reported.TokensUnknown += stats.TokensUnknown
 	synctest.Wait()
-	f.Update(func() {
+	checkLoss := func() {
 		var uncreditedCount int64
 		for _, sequence := range process.droppedChains {
 			uncreditedCount += int64(f.acceptedCounts[sequence] - f.Chains[sequence].RedeemedIndex)
@@ -104,8 +104,10 @@ func (f *walletFixture) endProcess(process *walletProcess, isKilled bool) error 
 		if stats.TokensLost > uncreditedCount {
 			f.t.Errorf("%d tokens were reported lost, but only %d of the chains %v are not credited", stats.TokensLost, uncreditedCount, process.droppedChains)
 		}
-		f.droppedChains = append(f.droppedChains, process.droppedChains...)
-	})
+	}
+	// No later process may have them credited. Two copies of a wallet can each report one loss, so the sum proves nothing.
+	f.t.Cleanup(func() { f.Update(checkLoss) })
+	f.Update(func() { f.droppedChains = append(f.droppedChains, process.droppedChains...) })
 	return err
 }
 
@@ -148,7 +150,7 @@ func (f *walletFixture) requireAccountedTokens() {
 			}
 		}
 	})
-	if f.reported.TokensLost > uncreditedCount || f.reported.TokensLost+f.reported.TokensUnknown < uncreditedCount {
+	if f.reported.TokensLost+f.reported.TokensUnknown < uncreditedCount {
 		f.t.Errorf("%d tokens are not credited, and %d were reported lost and %d unknown", uncreditedCount, f.reported.TokensLost, f.reported.TokensUnknown)
 	}
 }
