@@ -18,3 +18,5 @@ The first version applied the last order in each new generation until its first 
 ## Tests
 
 `TestOrderIsLiftedOnlyInAHistoryThatHasALaterSetting`, and `TestKillSwitchOutlastsARestoreThatLosesIt` with real processes. The tester's script passes.
+
+A tester (a model) found that a generation whose rollout had never been set was never recorded, so the order stayed lifted for good. Its first notice now records it, which `TestOrderIsLiftedOnlyInAHistoryThatHasALaterSetting` checks.

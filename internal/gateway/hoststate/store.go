@@ -174,7 +174,10 @@ func (s *Store) storeRollout(setting registry.RolloutSetting) error {
 	// An earlier time at a revision that is as high shows a rollback of the disks.
 	isRolledBack := setting.SetAtMillis < stored.SetAtMillis && setting.MetadataRevision >= stored.MetadataRevision
 	holdsEarlier := setting.SetAtMillis == stored.SetAtMillis && setting.MetadataRevision < stored.MetadataRevision
-	if setting.SetAtMillis <= stored.SetAtMillis && !isRolledBack && !holdsEarlier {
+	// A generation in which the rollout has never been set must become known too, or it would lift the order for good.
+	_, isKnown := state.Rollouts[getGeneration(setting.MetadataRevision)]
+	isFirst := !isKnown && setting.MetadataRevision != 0 && stored == registry.RolloutSetting{}
+	if setting.SetAtMillis <= stored.SetAtMillis && !isRolledBack && !holdsEarlier && !isFirst {
 		return nil
 	}
 	rollouts := map[uint64]registry.RolloutSetting{}

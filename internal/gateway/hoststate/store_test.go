@@ -31,6 +31,7 @@ func TestOrderIsLiftedOnlyInAHistoryThatHasALaterSetting(t *testing.T) {
 		{"a restore that has lost the setting", 1000, restored | 4, restored | 4, 7, "order"},
 		{"a setting on the restored cluster", 3000, restored | 5, restored | 5, 100, ""},
 		{"another restore before its first notice", 3000, restored | 5, 2*restored | 5, 100, ""},
+		{"another restore that has never had a setting", 0, 2*restored | 5, 2*restored | 5, 7, "order"},
 		{"the return to the earlier disks", orderMillis, 5, 5, 100, ""},
 		{"a rollback that has passed the revision", 1000, 6, 6, 7, "order"},
 	} {
