@@ -12,10 +12,10 @@ The first version asked for the brokers' local times, and gave the gateway's clo
 The brokers have no agreed time in their first second, so a gateway's clock can jump before any answer. Certificates are then also tried by the time that has followed no jump.
 
 That tester then showed the cost of following the brokers: if most of them were ahead, or the one that an override had left, correct gateways refused all logins, which 0.4.0 did not.
-So logins expire by the time that has not jumped, and by the earlier one if they differ from the start. A reviewer (a model) found that a gateway which had started ahead then missed a step back, so the reference is taken at every answer. A token's `nbf` may be met by either.
+So logins expire by the time that has not jumped, and by the earlier one if they differ from the start. A reviewer (a model) found that a gateway which had started ahead then missed a step back, so the reference is taken at every answer. A third tester (a model) found that tickets with that earlier time were refused by the viewers of other gateways, so they have the agreed one. A token's `nbf` may be met by either.
 
 **What remains,** as an expected failure. A gateway that starts while its clock or that of most brokers is behind accepts logins that expired within that error. It cannot tell this from the other side being ahead, where refusing would lock everybody out.
 
 **Cost.** Up to three control connections a minute for each gateway process, or every 5 s while the clocks differ, and three more readings of the clock for each lock of the hub.
 
-**Tests.** `TestGatewayWithAWrongClockUsesTheTimeOfTheBrokers` and `TestNoWrongClockRefusesAValidLogin`. The testers' scripts showed the bug before the fix, and exit with 0 after it.
+**Tests.** `TestTicketHasTheSharedTimeIfLoginsExpireByAnother`, `TestGatewayWithAWrongClockUsesTheTimeOfTheBrokers` and `TestNoWrongClockRefusesAValidLogin`. The testers' scripts showed the bug before the fix, and exit with 0 after it.

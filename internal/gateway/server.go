@@ -98,7 +98,7 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 	s.metrics = telemetry.NewMetrics(s.registry)
 	s.hub = hub.New(hub.Options{
 		Settings: &cluster.Gateway, ShardCount: cluster.ShardCount, Metrics: s.metrics,
-		VerifyLogin: logins.verifyLogin, PeerTicketKey: peerTicketKey, ReadClock: expiryClock.readExpiryTime,
+		VerifyLogin: logins.verifyLogin, PeerTicketKey: peerTicketKey, ReadClocks: expiryClock.readTimes,
 		FrozenPageTimeout: 3 * time.Second, // Long enough for an election.
 	})
 	s.hub.ApplyHostState(s.hostState.Read())

@@ -34,8 +34,8 @@ type Options struct {
 	Metrics    *telemetry.Metrics
 	// PeerTicketKey signs each protocol.Ticket.
 	PeerTicketKey ed25519.PrivateKey
-	// ReadClock returns the time by which logins, tickets and entitlements expire. The default is time.Now.
-	ReadClock func() time.Time
+	// ReadClocks returns the time that all gateways share, and the one by which logins expire. By default both are time.Now.
+	ReadClocks func() (wallTime, loginTime time.Time)
 	// VerifyLogin may block. The hub calls it without its mutex.
 	VerifyLogin func(token string) (Login, *protocol.Error)
 	// SubmitRequest has the contract of [router.Router.Submit].
@@ -63,10 +63,10 @@ type Hub struct {
 
 	mutex     sync.Mutex
 	startTime time.Time
-	// wallTime and now, the monotonic time since startTime, are read once per lock.
-	wallTime time.Time
-	now      time.Duration
-	closed   bool
+	// wallTime, loginTime and now, the monotonic time since startTime, are read once per lock.
+	wallTime, loginTime time.Time
+	now                 time.Duration
+	closed              bool
 	// metadata is nil until a broker has been reached.
 	metadata *wire.Metadata
 	viewers  viewerTable
@@ -91,8 +91,8 @@ type Hub struct {
 
 // New returns a hub without viewers or trackers.
 func New(options Options) *Hub {
-	if options.ReadClock == nil {
-		options.ReadClock = time.Now
+	if options.ReadClocks == nil {
+		options.ReadClocks = func() (time.Time, time.Time) { now := time.Now(); return now, now }
 	}
 	h := &Hub{Options: options, startTime: time.Now(), Accounts: budget.NewTable(options.Settings), viewers: viewerTable{route: drawRoute()}, trackers: trackerclient.New()}
 	h.access = accessPolicy{hub: h, frozenPages: make(map[uint32]frozenPage), continuations: make(map[continuationKey][]payword.AccountID)}
@@ -109,7 +109,8 @@ func New(options Options) *Hub {
 // Lock takes the mutex and reads the clocks.
 func (h *Hub) Lock() {
 	h.mutex.Lock()
-	h.wallTime, h.now = h.ReadClock(), time.Since(h.startTime)
+	h.wallTime, h.loginTime = h.ReadClocks()
+	h.now = time.Since(h.startTime)
 	h.Accounts.SetTime(h.now)
 }
 

@@ -5,6 +5,7 @@ import (
 	"crypto/hkdf"
 	"crypto/sha256"
 	"slices"
+	"time"
 
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -73,7 +74,7 @@ func (t *ticketIssuer) issueTicket(request ticketRequest) *protocol.Error {
 	}
 	ticket := protocol.Ticket{
 		Account: v.account.ID, Key: request.Key, Title: protocol.DigestTitle(v.membership.Announce.Title), Premium: v.membership.Announce.Premium,
-		ExpiresAt: min(t.hub.wallTime.Add(protocol.MaxTicketLifetime).Unix(), v.loginExpiresAt),
+		ExpiresAt: min(t.hub.wallTime.Add(protocol.MaxTicketLifetime).Unix(), v.loginExpiresAt+int64(t.hub.wallTime.Sub(t.hub.loginTime)/time.Second)),
 	}
 	if ticket.Premium {
 		if t.hub.hasEntitlementExpired(v) {

@@ -35,3 +35,16 @@ func TestTicketsShareASignatureWhileTheirViewersAwaitTheLedger(t *testing.T) {
 		viewers[0].expect(new(protocol.TicketIssued))
 	})
 }
+
+func TestTicketHasTheSharedTimeIfLoginsExpireByAnother(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		const offset = 5 * time.Hour
+		f.ReadClocks = func() (time.Time, time.Time) { return time.Now().Add(offset), time.Now() }
+		alice := f.joinSwarm("alice")
+		var issued protocol.TicketIssued
+		alice.send(new(protocol.IssueTicket))
+		alice.expect(&issued)
+		testutil.RequireEqual(t, "time of issue", issued.IssuedAt, time.Now().Add(offset).Unix())
+		testutil.RequireEqual(t, "expiry", issued.Ticket.ExpiresAt, time.Now().Add(offset+protocol.MaxTicketLifetime).Unix())
+	})
+}
