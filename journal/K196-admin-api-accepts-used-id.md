@@ -10,3 +10,4 @@
 Removals by 0.4.0 left no record in the ledger, so only `broker add` knows those.
 
 **Test.** `TestAdminAPIRefusesAnOmittedMemberAndAUsedID`.
+`TestAdminAPIRefusesAnIDThatTheReleaseHasRemoved` shows that rest, which a second tester (a model) reproduced, and is expected to fail.

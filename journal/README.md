@@ -366,3 +366,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K218: an MPD with the header of HLS bypassed a page's checks](K218-mpd-with-hls-header.md)
 - [K219: a pathway clone moved an advert to any host in `watch`](K219-advert-on-a-cloned-host.md)
 - [K221: the backup drops the reference texts of archived writes that an override lost](K221-references-of-lost-writes.md)
+- [K222: a corrected deposit that is then charged back leaves debt if chains are open](K222-chargeback-after-correction-with-open-chains.md)
+- [K223: tokens from before an expiring gift use it up](K223-earlier-tokens-use-later-gift.md)

@@ -177,3 +177,27 @@ func TestChargebackOfAllowanceExchangesNoLaterTopUpForCashInEscrow(t *testing.T)
 	}
 	testutil.ExpectBug(t, "K144", violation)
 }
+
+func TestChargebackOfACorrectedDepositLeavesNoDebtWithOpenChains(t *testing.T) {
+	a := newOracleAccount(newOracleFixture(t), 0)
+	a.fundAccount(a.account, payword.Cash, 100)
+	chargeback := a.depositDisputable(payword.Cash, 100)
+	terms := a.escrowAmount(100, 1)
+	a.redeemChain(terms, 1, false)
+	a.adjustDeposits(payword.Cash, -100)
+	a.applyOperation(chargeback)
+	a.redeemChain(terms, 1, true)
+	testutil.ExpectBug(t, "K222", compareTotal(a, 0))
+}
+
+func TestTokensFromBeforeAGiftDoNotUseIt(t *testing.T) {
+	a := newOracleAccount(newOracleFixture(t), 0)
+	a.fundAccount(a.account, payword.Promo, 100)
+	terms := a.escrowAmount(100, 1)
+	a.redeemChain(terms, 1, false)
+	a.applyOperation(&op.DepositExpiring{Account: a.account, Reference: a.makeReference(), Amount: 100, ExpiresAt: a.now.Unix() + 2})
+	a.redeemChain(terms, 1, true)
+	a.now = a.now.Add(2 * time.Second)
+	a.expirePromo()
+	testutil.ExpectBug(t, "K223", compareTotal(a, 0))
+}

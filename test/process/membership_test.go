@@ -15,6 +15,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/load/cluster"
+	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
@@ -147,4 +148,21 @@ func TestAdminAPIRefusesAnOmittedMemberAndAUsedID(t *testing.T) {
 	})
 	requireCode(t, err, protocol.CodeConflict)
 	testutil.RequireNoError(t, h.admin.SetBroker(h.ctx, 10, change))
+}
+
+func TestAdminAPIRefusesAnIDThatTheReleaseHasRemoved(t *testing.T) {
+	t.Parallel()
+	current := clustertest.BuildExecutable(t)
+	h := startClusterWith(t, cluster.Options{GatewayCount: 1, Executable: clustertest.BuildRelease(t), Configure: func(settings *config.Cluster) { settings.ShardCount = 1 }})
+	change := admin.BrokerChange{Address: "127.0.0.1:1", Member: admin.Member{Spare: true}}
+	testutil.RequireNoError(t, h.admin.SetBroker(h.ctx, 9, change))
+	testutil.RequireNoError(t, h.admin.RemoveBroker(h.ctx, 9))
+	h.restartInTurn(current, h.ListRole(config.RoleBroker))
+	var violation error
+	if err := h.admin.SetBroker(h.ctx, 9, change); err == nil {
+		violation = errors.New("broker 9 was added again")
+	} else {
+		requireCode(t, err, protocol.CodeConflict)
+	}
+	testutil.ExpectBug(t, "K196", violation)
 }
