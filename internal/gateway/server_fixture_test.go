@@ -83,7 +83,10 @@ func runFakeBroker(ctx context.Context, cluster *config.Cluster, listener net.Li
 				return // A gateway also asks for the time, which this broker lacks as release 0.4 does.
 			}
 			link := &fakeTrackerConnection{connection: connection}
+			// Pages for another connection can call Flush before Connect has returned.
+			link.mutex.Lock()
 			link.session = service.Connect(link)
+			link.mutex.Unlock()
 			defer link.session.Close()
 			for err == nil {
 				kind, payload, readErr := wire.ReadPacket(connection, nil, wire.MaxRequestsSize)
