@@ -12,10 +12,13 @@ A `SAMPLE-AES` key without a DRM format counts too, since video.js applies it to
 
 **What remains.** The manifest records nothing about keys, and a public one must not reveal them.
 
-- For a title that uses AES-128, the stitcher is still trusted with keys. Allowing only the signed IVs was considered, and is not enough: the stitcher can search for a key that yields a TS header, about 2^40 trials
+- For an encrypted title, the stitcher is still trusted with keys. Allowing only the signed IVs was considered, and is not enough: the stitcher can search for a key that yields a TS header, about 2^40 trials
   once, and then for one key for each byte of its video. Allowing only the signed key URI would refuse the stitchers that give each viewer their own. A full fix needs a signed commitment to each key, which published titles lack,
   and a hook for the keys that players load by themselves.
-- If the title's directory does not serve the signed playlists, as on a CDN that rewrites them in place, nothing signed says whether the title is encrypted. A refusal would stop the encrypted titles that play there today.
+- If the title's directory serves no media playlist or MPD, nothing says whether the title is encrypted. A CDN that rewrites them in place can also add a key to them. A refusal would stop the encrypted titles that play there today.
+- With any advert host, the stitcher can compose a video from whole files of that host. With one file of 192 bytes, ffmpeg decoded 15 foreign frames, so the refusal of byte ranges described below only narrows this.
+  A key on the advert host would not help, since the IV alone is enough, and an honest stitcher must set IVs because it renumbers segments. A full fix would refuse all encrypted adverts of clear titles, which 0.4.0 played,
+  or fetch and decrypt each one first. `TestStitcherCannotChooseTheIVsOfAWholeAdvertFile` is expected to fail.
 
 **Cost.** In a page, an encrypted advert of a clear title needs absolute URLs and standard tags. An encrypted title loads one signed playlist before its first stitched media playlist plays.
 
@@ -28,3 +31,11 @@ And an honest advert with a key stopped a clear title, which 0.4.0 played. `watc
 
 The page had both faults too. It does not write the text, so it ignores a key only if URLs on advert hosts and a few plain tags follow it before `METHOD=NONE`, as `web/test/keys.test.js` shows. It waits through an outage of a signed playlist.
 A refusal without CORS headers looks like a network error, so that counts as a refusal if the manifest loads again at that moment.
+
+**Three more ways past the check in `watch`,** found by a tester (a model) with ffmpeg: a false key on byte ranges of an honest advert, `SAMPLE-AES` with a DRM `KEYFORMAT`, which ffmpeg ignores, and one status 500 for the signed playlist, which turned the check off for the run.
+Each was an exception that admitted the key, so `watch` now refuses by default. Keys are ordered as none, DRM and any other, and a stitched playlist may not exceed the title's own, except on whole advert files. Any error refuses.
+A missing or forbidden playlist admits a key only if all media playlists are so, and only for that request. A rewritten playlist counts by its keys, so the hash is no longer checked: a mismatch used to admit the key anyway.
+
+This refuses three things that 0.4.0 played: an encrypted advert with byte ranges in a clear title, DRM keys that only the stitcher declares, and an encrypted title whose directory serves only its clear playlists or answers with a status such as 400.
+A title whose playlists are not served costs one request for each of them per stitched playlist with a key.
+`TestKeyOfAnAdvertCannotCoverAByteRange`, `TestStitcherCannotAddAKeyToAClearTitle`, whose DRM case expected status 200 before, `TestOutageDoesNotAdmitAFalseKey` and `TestMissingOrRewrittenPlaylistOfAClearTitleDoesNotAdmitAKey` failed without the change. The tester's three scripts pass.

@@ -6,8 +6,9 @@ Found by a tester (a model), against the unchanged `watch`. Release 0.4.0 has it
 
 **Cause.** What the playlists had said about each URL was only in memory. [K160](K160-stitched-key-404-after-a-restart.md) and [K188](K188-base-url-after-a-restart.md) had fixed two cases of that.
 
-**Fix.** The hosts, the playlists with their variables, and the files that have moved are saved in the cache directory. A later run with the same manifest uses them. Once a player has loaded the top playlist, they apply only outside the title's bases, and are not saved again.
-The first fix dropped them all then, so one `HEAD` of that playlist ended the playback, as a tester (a model) showed.
+**Fix.** The hosts, the playlists with their variables, and the files that have moved are saved in the cache directory. A later run with the same manifest and mode uses them, and saves them again.
+A route ends after 16 runs that served the top playlist without it, which bounds the file, and does not apply if other base URLs give its URL another path.
+The first two fixes took a request for the top playlist as the end of the earlier player, so one `HEAD` of it ended the playback, at once or at the next restart, as testers (models) showed.
 A saved route never lets a file pass unverified, so an advert that `watch` relays still needs that reload.
 
 | Option | Verdict |
@@ -18,4 +19,6 @@ A saved route never lets a file pass unverified, so an advert that `watch` relay
 **Cost.** One small file is written for each playlist that changes it. It has no query, but may hold a token that is part of a path or of a variable, so only its owner can read it.
 
 **Test.** `TestRedirectedTitleWithVariablesPlaysAfterRestarts`. The tester's script passes.
-A tester (a model) also saw that a redirect could give a saved URL to another file of the title. That is refused until a player starts again, as `TestRedirectCannotReplaceAFileOfTheRunBefore` shows.
+A tester (a model) also saw that a redirect could give a saved URL to another file of the title. The first refusal also ended with a read of the top playlist. It now lasts as long as the route,
+so a CDN that honestly reuses a URL for another file of the title is refused too, and the error names the file to delete.
+`TestRedirectCannotReplaceAFileOfTheRunBefore`, `TestSavedRouteUnderTheTitleExpiresAfterSixteenRunsWithNewPlayers` and the test above failed without this, and the tester's two scripts pass.

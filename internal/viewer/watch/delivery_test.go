@@ -261,7 +261,7 @@ func TestRedirectedTitleWithVariablesPlaysAfterRestarts(t *testing.T) {
 	variants := listURLs(t, viewer.FormatEntryURL(firstURL))
 	segments := listURLs(t, variants[0])
 	first.setIntercept(nil)
-	for run := range 2 {
+	for run := range 3 {
 		testutil.RequireNoError(t, viewer.Close(t.Context()))
 		var baseURL string
 		viewer, baseURL = fixture.startViewer(t)

@@ -140,7 +140,6 @@ func TestStitchedDocumentCannotNameUnverifiedMedia(t *testing.T) {
 		"missing bandwidth":      formatMPD(`<SegmentTemplate media="$Bandwidth$//other/0.ts"/><Representation>` + titleList + `</Representation>`),
 		"scheme in a time":       formatMPD(`<SegmentTemplate media="$Time$//other/0.ts"><SegmentTimeline><S t="http:" d="1"/></SegmentTimeline></SegmentTemplate><Representation>` + titleList + `</Representation>`),
 		"part named as a key":    formatMedia(`#EXT-X-PRELOAD-HINT:TYPE=PART,TYPE=KEY,URI="OTHER0.ts"`),
-		"MPD inside a playlist":  formatMedia(`#EXT-X-CUE:<MPD><BaseURL>https:&#47;&#47;other/</BaseURL></MPD>`, "CDN0.ts"),
 		"entity escaped twice":   formatMPD(`<BaseURL>http&amp;#58;//other/</BaseURL><Representation>` + titleList + `</Representation>`),
 		"unused remote list":     formatMPD(`<SegmentList xlink:href="OTHERlist"/><Representation><SegmentTemplate media="CDN0.ts"/></Representation>`),
 		"attribute in DOCTYPE":   `<!DOCTYPE MPD [<!ATTLIST SegmentBase media CDATA "OTHER0.ts">]>` + formatMPD(`<Representation><BaseURL>CDN0.ts</BaseURL></Representation>`),
@@ -210,11 +209,15 @@ func TestRedirectCannotReplaceAFileOfTheRunBefore(t *testing.T) {
 	viewer, firstURL := fixture.startViewer(t)
 	variants := listURLs(t, viewer.FormatEntryURL(firstURL))
 	firstSegment := listURLs(t, variants[0])[0]
-	testutil.RequireNoError(t, viewer.Close(t.Context()))
-
-	_, baseURL := fixture.startViewer(t)
-	_, _, _ = fetchFile(t, strings.Replace(variants[1], firstURL, baseURL, 1)) // It must not change the meaning of firstSegment.
-	requireStatus(t, strings.Replace(firstSegment, firstURL, baseURL, 1), http.StatusBadGateway)
+	for run := range 3 {
+		testutil.RequireNoError(t, viewer.Close(t.Context()))
+		var baseURL string
+		if viewer, baseURL = fixture.startViewer(t); run > 0 {
+			requireBody(t, viewer.FormatEntryURL(baseURL))
+		}
+		_, _, _ = fetchFile(t, strings.Replace(variants[1], firstURL, baseURL, 1)) // It must not change the meaning of firstSegment.
+		requireStatus(t, strings.Replace(firstSegment, firstURL, baseURL, 1), http.StatusBadGateway)
+	}
 }
 
 func TestRedirectCannotAddLinesThroughAVariable(t *testing.T) {

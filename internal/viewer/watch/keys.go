@@ -1,9 +1,12 @@
 package watch
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"io/fs"
 	"net/url"
 	"slices"
 	"strings"
@@ -13,12 +16,14 @@ import (
 	"github.com/novellastream/chunkpay/manifest/httpsource"
 )
 
-// checkStitchedKeys fails if the stitched document data has a key for whole segments of the title, and no signed one has.
-// The IV of a false key sets the first 16 bytes of each segment, from which a stitcher can compose any video.
+// checkStitchedKeys fails if the stitched document data makes a player decrypt more than the title's own playlists do,
+// except in whole files of an advert host. The IV of a false key sets 16 bytes of each segment or sample, from which a
+// stitcher can compose any video. The title's playlists are not verified, since a CDN may rewrite them, or withhold them.
 func (v *Viewer) checkStitchedKeys(served *servedPlaylist, data []byte) error {
 	// The player loads only adverts from another host than the Viewer's.
 	isRelayed := func(target *url.URL) bool { return target.Host == "" || target.Host == served.request.Host }
-	if v.mayHaveSegmentKey.Load() || !playlist.HasSegmentKeyFor(data, isRelayed) {
+	applied := playlist.FindAppliedEncryption(data, isRelayed)
+	if applied <= playlist.Encryption(v.declaredEncryption.Load()) {
 		return nil
 	}
 	ctx := served.request.Context()
@@ -30,22 +35,25 @@ func (v *Viewer) checkStitchedKeys(served *servedPlaylist, data []byte) error {
 	if err != nil {
 		return err
 	}
+	var refusal error
 	for _, path := range paths {
 		target := v.routes.addTitleQuery(httpsource.JoinPath(v.routes.titleURL, path))
-		signed, _, err := v.fetchText(served.exchange, []*url.URL{target}, outageTimeout, manifest.MaxPlaylistSize)
-		if err == nil {
-			err = retryWhileUnavailable(ctx, outageTimeout, func() error { return v.Title.VerifyFile(ctx, path, signed) })
-		}
-		if errors.Is(err, manifest.ErrUnavailable) || ctx.Err() != nil {
+		text, _, err := v.fetchText(served.exchange, []*url.URL{target}, outageTimeout, manifest.MaxPlaylistSize)
+		switch declared := playlist.FindDeclaredEncryption(text); {
+		case errors.Is(err, manifest.ErrUnavailable) || ctx.Err() != nil:
 			return cmp.Or(ctx.Err(), err)
-		}
-		// A CDN that rewrites playlists does not serve the signed ones, and its encrypted titles must play.
-		if err != nil || playlist.HasSegmentKey(signed) {
-			v.mayHaveSegmentKey.Store(true)
+		case errors.Is(err, manifest.ErrForbidden) || errors.Is(err, fs.ErrNotExist):
+		case err != nil:
+			refusal = fmt.Errorf("read the keys of %s: %w", path, err)
+		case declared >= applied:
+			v.declaredEncryption.Store(int32(declared))
 			return nil
+		case refusal == nil && !bytes.Contains(text, []byte("#EXT-X-STREAM-INF")): // A multivariant playlist has no keys.
+			refusal = errors.New(httpsource.DescribeURL(served.finalURL) + " has a kind of key that no playlist of the title has, for more than whole advert files")
 		}
 	}
-	return errors.New(httpsource.DescribeURL(served.finalURL) + " has a key for whole segments, but no signed playlist of the title has one")
+	// refusal is nil if the directory serves no media playlist, in which case an encrypted title must play.
+	return refusal
 }
 
 // listPlaylistPaths returns the paths of the title's playlists and MPDs, with those of its renditions first.

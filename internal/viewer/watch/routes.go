@@ -197,9 +197,9 @@ func (r *routeTable) addResource(target *url.URL, added resource) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	key := formatResourceKey(target)
-	if earlier, exists := r.findEarlierResourceLocked(target); exists && !r.hasServedEntry && earlier.titlePath != added.titlePath {
-		return fmt.Errorf("%s was named as %s before the restart, and is now named as %s",
-			httpsource.DescribeURL(target), httpsource.DescribeURL(earlier.logicalURL), httpsource.DescribeURL(added.logicalURL))
+	if earlier, exists := r.findEarlierResourceLocked(target); exists && earlier.titlePath != added.titlePath {
+		return fmt.Errorf("%s was named as %s before the restart, and is now named as %s; if no earlier player is running, delete %s and restart",
+			httpsource.DescribeURL(target), httpsource.DescribeURL(earlier.logicalURL), httpsource.DescribeURL(added.logicalURL), routeFileName)
 	}
 	if known, exists := r.resources[key]; exists {
 		if known.titlePath != added.titlePath || known.role != added.role && (isDocument(known.role) || isDocument(added.role)) {

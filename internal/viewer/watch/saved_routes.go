@@ -18,9 +18,16 @@ import (
 // A player of a complete title never reloads its playlists, so a later run must know the URLs that this one
 // has given it. A saved route leads only to a verified file or a checked document.
 
+// routeFileName is relative to the cache directory.
+const routeFileName = "routes.json"
+
+// maxRouteAge bounds the file if a CDN redirects each session to new URLs.
+const maxRouteAge = 16
+
 // savedRoutes is what a run cannot derive from a URL.
 type savedRoutes struct {
-	TitleID manifest.Hash
+	TitleID    manifest.Hash
+	IsStitched bool
 	// Origins holds the schemes and hosts of routeTable.origins.
 	Origins [][2]string
 	// Resources is indexed by formatResourceKey.
@@ -32,23 +39,28 @@ type savedResource struct {
 	LogicalURL string
 	TitlePath  string
 	Imports    map[string]string `json:",omitempty"`
+	// DerivedPath is the result of findPath for the URL. The route does not apply under bases that give another.
+	DerivedPath string `json:",omitempty"`
+	// Age is the number of later runs that have served the top playlist without recording the route.
+	Age int `json:",omitempty"`
 }
 
 // routeFile stores the savedRoutes of one title. A failure only makes a player reload its playlists after a restart.
 type routeFile struct {
-	path    string
-	titleID manifest.Hash
+	path       string
+	titleID    manifest.Hash
+	isStitched bool
 
 	mutex sync.Mutex
 	// data is the content of the last write.
 	data []byte
 }
 
-// loadRoutes gives r the routes of the previous run, if that played the same manifest.
-func (r *routeTable) loadRoutes(cacheDirectory string, titleID manifest.Hash) {
-	r.file = &routeFile{path: filepath.Join(cacheDirectory, "routes.json"), titleID: titleID}
+// loadRoutes gives r the routes of the previous run, if that played the same manifest in the same mode.
+func (r *routeTable) loadRoutes(cacheDirectory string, titleID manifest.Hash, isStitched bool) {
+	r.file = &routeFile{path: filepath.Join(cacheDirectory, routeFileName), titleID: titleID, isStitched: isStitched}
 	var saved savedRoutes
-	if data, err := os.ReadFile(r.file.path); err != nil || json.Unmarshal(data, &saved) != nil || saved.TitleID != titleID {
+	if data, err := os.ReadFile(r.file.path); err != nil || json.Unmarshal(data, &saved) != nil || saved.TitleID != titleID || saved.IsStitched != isStitched {
 		return
 	}
 	r.earlier = saved
@@ -67,10 +79,14 @@ func (r *routeTable) saveRoutes() {
 func (r *routeTable) collectRoutes() savedRoutes {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	saved := savedRoutes{TitleID: r.file.titleID, Resources: map[string]savedResource{}}
-	if !r.hasServedEntry {
-		saved.Origins = slices.Clone(r.earlier.Origins)
-		maps.Copy(saved.Resources, r.earlier.Resources)
+	saved := savedRoutes{TitleID: r.file.titleID, IsStitched: r.file.isStitched, Origins: slices.Clone(r.earlier.Origins), Resources: map[string]savedResource{}}
+	for key, earlier := range r.earlier.Resources {
+		if r.hasServedEntry {
+			earlier.Age++
+		}
+		if earlier.Age < maxRouteAge {
+			saved.Resources[key] = earlier
+		}
 	}
 	for origin := range r.origins {
 		saved.Origins = append(saved.Origins, [2]string{origin.Scheme, origin.Host})
@@ -81,8 +97,7 @@ func (r *routeTable) collectRoutes() savedRoutes {
 	return saved
 }
 
-// recordEntry follows a request for the top playlist. The routes of earlier runs then no longer
-// apply to URLs under the title's bases, which the new player may use otherwise, and are not saved again.
+// recordEntry follows a request for the top playlist, which adds one to the Age of the earlier routes.
 func (r *routeTable) recordEntry() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -92,8 +107,8 @@ func (r *routeTable) recordEntry() {
 // recordUnderivableLocked keeps added for saveRoutes, unless findResource would derive it from target.
 func (r *routeTable) recordUnderivableLocked(target *url.URL, added resource) {
 	saved := savedResource{Role: added.role, LogicalURL: httpsource.DescribeURL(added.logicalURL), TitlePath: added.titlePath, Imports: added.imports}
-	if !isDocument(added.role) {
-		if added.titlePath == r.findPath(target) {
+	if saved.DerivedPath = r.findPath(target); !isDocument(added.role) {
+		if added.titlePath == saved.DerivedPath {
 			return
 		}
 		saved.Role = playlist.Segment // A later run accepts a key by its own rules.
@@ -104,7 +119,7 @@ func (r *routeTable) recordUnderivableLocked(target *url.URL, added resource) {
 // findEarlierResourceLocked returns what an earlier run knew of target.
 func (r *routeTable) findEarlierResourceLocked(target *url.URL) (resource, bool) {
 	saved, found := r.earlier.Resources[formatResourceKey(target)]
-	if !found || r.hasServedEntry && r.findPath(target) != "" {
+	if !found || saved.DerivedPath != r.findPath(target) {
 		return resource{}, false
 	}
 	logicalURL, err := httpsource.ParseURL(saved.LogicalURL)

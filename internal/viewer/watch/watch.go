@@ -84,8 +84,8 @@ type Viewer struct {
 	entitlements *entitlementHolder
 	logger       *slog.Logger
 	hasServedMPD atomic.Bool
-	// mayHaveSegmentKey is set once a signed playlist has such a key, or is not served.
-	mayHaveSegmentKey atomic.Bool
+	// declaredEncryption is a playlist.Encryption that one of the title's playlists has declared.
+	declaredEncryption atomic.Int32
 	// lifetime ends with stop.
 	lifetime context.Context
 	stop     func()
@@ -180,7 +180,7 @@ func (v *Viewer) startPeer(ctx context.Context, options Options) error {
 		return err
 	}
 	v.routes.addSignedBases(title.ListBaseURLs())
-	v.routes.loadRoutes(options.CacheDirectory, title.ID())
+	v.routes.loadRoutes(options.CacheDirectory, title.ID(), v.stitching != nil)
 	if v.Title = title; v.entryURL == nil {
 		v.entryURL = httpsource.JoinPath(v.routes.titleURL, title.Entry())
 	}
