@@ -15,3 +15,6 @@ Seven templates that hide a host behind dot segments did not work in ffmpeg 5.1.
 
 **Tests.** Six new cases of `TestStitchedDocumentCannotNameUnverifiedMedia`, and `TestRestrictedMPDKeepsOnlyKnownSchemesAndAttributes`. The case of the long line now pads a listed attribute, since an unlisted one is dropped.
 The tester's script passes.
+
+A tester (a model) showed that the refusal of `<` stopped an honest playlist with `#EXTINF:1.0,<untitled>`, which 0.4.0 played. It now becomes `%3C`, as in a page.
+`TestRestrictedPlaylistHasNoMarkup` replaces the case of the MPD inside a tag, with the same input, and failed before. The tester's script passes.

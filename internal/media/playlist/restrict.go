@@ -62,10 +62,7 @@ func (r Restriction) Apply(data []byte) ([]byte, error) {
 			return nil, fmt.Errorf("%s:%d: %w", r.Name, index+1, err)
 		}
 		// A player that expects an MPD may skip the text before the first element.
-		if strings.Contains(line, "<") {
-			return nil, fmt.Errorf("%s:%d: the line contains \"<\", which a player could read as the start of an MPD", r.Name, index+1)
-		}
-		if line != "" {
+		if line = strings.ReplaceAll(line, "<", "%3C"); line != "" {
 			output.WriteString(line + "\n")
 			lineNumbers = append(lineNumbers, index+1)
 		}

@@ -47,6 +47,14 @@ https://ads.example.com/a@b/0.ts?next=http://other/
 `)
 }
 
+func TestRestrictedPlaylistHasNoMarkup(t *testing.T) {
+	output, err := restriction.Apply([]byte("#EXTM3U\n#EXT-X-CUE:<MPD><BaseURL>https:&#47;&#47;other/</BaseURL></MPD>\n" +
+		`#EXT-X-MEDIA:NAME="English <CC>"` + "\n#EXTINF:1,<untitled>\n0.ts\n"))
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "playlist", string(output), "#EXTM3U\n#EXT-X-CUE:%3CMPD>%3CBaseURL>https:&#47;&#47;other/%3C/BaseURL>%3C/MPD>\n"+
+		`#EXT-X-MEDIA:NAME="English %3CCC>"`+"\n#EXTINF:1,%3Cuntitled>\n0.ts\n")
+}
+
 func TestRestrictedMPDKeepsOnlyKnownElements(t *testing.T) {
 	requireRestricted(t, xml.Header, `«<?xml version="1.0" encoding="UTF-7"?><?other a?>»`+
 		`<MPD xmlns="urn:mpeg:dash:schema:mpd:2011" xmlns:xlink="http://www.w3.org/1999/xlink" profiles="http://dashif.org/guidelines/dash264">`+
