@@ -23,3 +23,5 @@ a late seal, so the time now also stops 10 minutes after the broker's last reque
 
 **Tests.** `TestServingTimeCountsOnlyWhileAGatewayIsConnected`, `TestOutageOfAllGatewaysExpiresNoToken` and `TestServingTimeStopsWhileNoViewerCanReachARunningGateway`,
 whose last step shows what remains, and is expected to fail.
+
+A tester (a model) found that billing's reads of balances counted as a viewer's requests, and so kept the windows running. The kind of the connection now decides too.

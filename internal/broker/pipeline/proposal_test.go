@@ -117,16 +117,17 @@ func TestServingTimeStopsWhileNoViewerCanReachARunningGateway(t *testing.T) {
 		gateway.receivedAt.Store(int64(now.Sub(processStart)))
 		return owner.isReachableByViewers(now)
 	}
-	receiveRequest := func(message protocol.Message) {
+	receiveRequest := func(sender *connection, message protocol.Message) {
 		p := newProposal(owner)
 		p.shard = owner.shards[0]
-		p.batches = []*inboundBatch{{connection: gateway, arrival: now, requests: encodeRequests(message)}}
+		p.batches = []*inboundBatch{{connection: sender, arrival: now, requests: encodeRequests(message)}}
 		p.decode(owner.limits, now)
 	}
 	testutil.RequireEqual(t, "reachable after a long silence", isReachableAfter(2*maxViewerSilence), false)
-	receiveRequest(&op.Request{Operation: &op.GetMetadata{}})
+	receiveRequest(gateway, &op.Request{Operation: &op.GetMetadata{}})
+	receiveRequest(&connection{kind: kindPrivileged, trusted: true}, &protocol.GetBalance{})
 	testutil.RequireEqual(t, "reachable after a request of a service", isReachableAfter(time.Second), false)
-	receiveRequest(&protocol.GetBalance{})
+	receiveRequest(gateway, &protocol.GetBalance{})
 	testutil.RequireEqual(t, "reachable after a request of a viewer", isReachableAfter(time.Second), true)
 	var violation error
 	if isReachableAfter(maxViewerSilence / 2) {

@@ -1,7 +1,6 @@
 package pipeline
 
 import (
-	"slices"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
@@ -115,6 +114,7 @@ type demand struct {
 // decode fills p.requests. It refuses requests that are malformed, not
 // permitted, over their account's limit, or too old for their priority.
 func (p *proposal) decode(limits *accountLimits, now time.Time) {
+	hasViewerRequest := false
 	for _, batch := range p.batches {
 		queueDelay, trusted := now.Sub(batch.arrival), batch.connection.trusted
 		p.decodedBatch = batch
@@ -125,6 +125,8 @@ func (p *proposal) decode(limits *accountLimits, now time.Time) {
 				account: *account, id: message.RequestID(), messageType: message.Type(), handler: requestHandlers[message.Type()],
 			})
 			r := &p.requests[len(p.requests)-1]
+			// The admin API reads balances with the request of a viewer.
+			hasViewerRequest = hasViewerRequest || r.handler != nil && !r.handler.isBrokerOnly && batch.connection.kind != kindPrivileged
 			var demand demand
 			if demand, r.failure = p.decodeRequest(r, message.Body()); r.failure != nil {
 				continue
@@ -137,7 +139,7 @@ func (p *proposal) decode(limits *accountLimits, now time.Time) {
 		}
 	}
 	limits.admitRequests(p.requests, now)
-	if slices.ContainsFunc(p.requests, func(r request) bool { return r.handler != nil && !r.handler.isBrokerOnly }) {
+	if hasViewerRequest {
 		p.pipeline.viewerRequestAt.Store(int64(now.Sub(processStart)))
 	}
 }
