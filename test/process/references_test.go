@@ -79,3 +79,21 @@ func TestPaddedReferenceOfTheOldestReleaseConflictsWithItsNumber(t *testing.T) {
 	h.requireOutput("deposit alice 7 --reference 124", true, "")
 	testutil.RequireEqual(t, "cash", testutil.Must(h.admin.GetAccount(h.ctx, "alice")).Cash, 507)
 }
+
+func TestRepeatOfASecondSpellingOfTheOldestReleaseIsADuplicate(t *testing.T) {
+	t.Parallel()
+	const second = "deposit bob 200 --reference 127.0"
+	release := clustertest.BuildCommit(t, clustertest.OldestRelease)
+	h := startReleasedCluster(t, release)
+	for _, line := range []string{"deposit alice 100 --reference 127", second} {
+		testutil.RequireNoError(t, runExecutable(release, h.Config.Directory, line))
+	}
+	h.restartAfterFullStop(clustertest.BuildExecutable(t))
+	h.waitForLatestVersion()
+	output, violation := h.runCommand(second)
+	if violation != nil && !strings.Contains(output, "conflict") {
+		t.Fatalf("the repeat ended with %v: %s", violation, output)
+	}
+	testutil.RequireEqual(t, "cash", testutil.Must(h.admin.GetAccount(h.ctx, "bob")).Cash, 200)
+	testutil.ExpectBug(t, "K225", violation)
+}
