@@ -20,7 +20,7 @@ A `SAMPLE-AES` key without a DRM format counts too, since video.js applies it to
   A key on the advert host would not help, since the IV alone is enough, and an honest stitcher must set IVs because it renumbers segments. A full fix would refuse all encrypted adverts of clear titles, which 0.4.0 played,
   or fetch and decrypt each one first. `TestStitcherCannotChooseTheIVsOfAWholeAdvertFile` is expected to fail.
 
-**Cost.** In a page, an encrypted advert of a clear title needs absolute URLs and standard tags. An encrypted title loads one signed playlist before its first stitched media playlist plays.
+**Cost.** In a page, an encrypted advert of a clear title needs absolute URLs. An encrypted title loads one signed playlist before its first stitched media playlist plays.
 
 **Tests.** `TestStitcherCannotAddAKeyToAClearTitle`, and "a stitched playlist cannot add a key ..." in `web/test/loading.test.js`. The reproduction now decodes no foreign frame. No web player was tried with it.
 `TestStitcherCannotReplaceTheKeyOfAnEncryptedTitle` and "expected failure, K176" show what remains. Three tests of stitched keys in `forgery_test.go` now sign a title that has a key, with the same assertions.
@@ -29,7 +29,7 @@ A `SAMPLE-AES` key without a DRM format counts too, since video.js applies it to
 And an honest advert with a key stopped a clear title, which 0.4.0 played. `watch` has written the text itself, so there it now ignores a key that applies only to adverts.
 `TestOutageDoesNotAdmitAFalseKey` and `TestAdvertOfAClearTitleMayHaveAKey` failed without these changes, and the tester's scripts pass.
 
-The page had both faults too. It does not write the text, so it ignores a key only if URLs on advert hosts and a few plain tags follow it before `METHOD=NONE`, as `web/test/keys.test.js` shows. It waits through an outage of a signed playlist.
+The page had both faults too. Its first exception for adverts was faulty, and [K224](K224-false-keys-in-a-page.md) replaced it. It waits through an outage of a signed playlist.
 A refusal without CORS headers looks like a network error, so that counts as a refusal if the manifest loads again at that moment.
 
 **Three more ways past the check in `watch`,** found by a tester (a model) with ffmpeg: a false key on byte ranges of an honest advert, `SAMPLE-AES` with a DRM `KEYFORMAT`, which ffmpeg ignores, and one status 500 for the signed playlist, which turned the check off for the run.

@@ -60,9 +60,13 @@ export class Cdn {
     return response.status === 0 && isRefusal(signedResponse) ? { ...response } : signedResponse;
   }
 
-  /** Returns a file of the manifest. After a few transient failures, it rejects with a ManifestUnavailableError. */
-  async fetchManifestFile(path: string, isStale: boolean): Promise<Bytes> {
-    const fetchWith = (query: string) => this.#fetchWithRetries(new URL(path + query, this.titleUrl).href, isStale);
+  /**
+   * Returns a file of the manifest. After a few transient failures, it rejects with a ManifestUnavailableError.
+   * `isPremium` adds the viewer's entitlement.
+   */
+  async fetchManifestFile(path: string, isStale: boolean, isPremium = false): Promise<Bytes> {
+    const fetchWith = (query: string) =>
+      this.#fetchWithRetries(new URL(path + query, this.titleUrl).href, isStale, isPremium);
     const { search } = this.titleUrl;
     if (!search || this.#refusesTitleQuery) return fetchWith("");
     try {
@@ -78,12 +82,12 @@ export class Cdn {
     }
   }
 
-  async #fetchWithRetries(url: string, isStale: boolean): Promise<Bytes> {
+  async #fetchWithRetries(url: string, isStale: boolean, isPremium: boolean): Promise<Bytes> {
     for (let attempt = 1, delayMs = 0; ; attempt++) {
       delayMs = Math.max(delayMs, this.#overload.untilMs - Date.now());
       if (delayMs > MAX_RETRY_DELAY_MS) throw new ManifestUnavailableError(url, this.#overload.status);
       if (delayMs > 0) await new Promise((resolve) => setTimeout(resolve, delayMs));
-      const response = await this.#fetchOnce(url, isStale);
+      const response = await this.#fetchOnce(url, isStale, isPremium);
       if (isSuccess(response)) return new Uint8Array(response.data);
       if (response.status !== 0 && isRefusal(response)) throw new OriginError(url, response.status);
       if (attempt === MANIFEST_ATTEMPT_COUNT) throw new ManifestUnavailableError(url, response.status);
@@ -93,17 +97,23 @@ export class Cdn {
 
   /** Replaces bytes that failed verification in the browser's cache, which would answer the player's retry with them. */
   async refreshCache(request: HttpRequest): Promise<void> {
-    const { url, headers, withCredentials } = await this.#authorize(request, false);
-    const credentials = withCredentials ? "include" : "same-origin";
-    const response = await fetch(url, { headers, credentials, cache: "reload" });
+    const response = await fetch(await this.#createRequest(request, false, "reload"));
     await response.arrayBuffer();
   }
 
-  async #fetchOnce(url: string, isStale: boolean): Promise<HttpResponse> {
+  async #createRequest(request: HttpRequest, isPremium: boolean, cache: RequestCache): Promise<Request> {
+    const { url, headers, withCredentials } = await this.#authorize(request, isPremium);
+    return new Request(url, { headers, credentials: withCredentials ? "include" : "same-origin", cache });
+  }
+
+  async #fetchOnce(url: string, isStale: boolean, isPremium: boolean): Promise<HttpResponse> {
     const { credentials, prepareRequest } = this.#options;
     const original = new Request(url, { credentials, cache: isStale ? "reload" : "default" });
     // Without an await, the request is in transit while the page constructs its player.
-    const request = prepareRequest ? await prepareRequest(original) : original;
+    let request = original;
+    if (isPremium)
+      request = await this.#createRequest({ url, headers: {}, withCredentials: false }, true, original.cache);
+    else if (prepareRequest) request = await prepareRequest(original);
     const controller = new AbortController();
     const timer = setTimeout(() => controller.abort(), MANIFEST_TIMEOUT_MS);
     try {

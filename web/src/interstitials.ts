@@ -44,19 +44,21 @@ export function removeUnlistedInterstitials(
   advertHosts: string[],
 ): { text: string | undefined; removedUris: string[] } {
   const removedUris: string[] = [];
-  const isListed = (uri: string) => {
-    try {
-      return PLAIN_URI_PATTERN.test(uri) && advertHosts.includes(new URL(uri, url).host);
-    } catch {
-      return false;
-    }
-  };
   const checkUris: UriCheck = (uris) => {
-    const unlistedUris = uris.filter((uri) => !isListed(uri));
+    const unlistedUris = uris.filter((uri) => !isOnAdvertHost(uri, url, advertHosts));
     removedUris.push(...unlistedUris);
     return unlistedUris.length === 0;
   };
   return { text: /^\s*#EXTM3U/.test(text) ? filterHls(text, checkUris) : filterMpd(text, checkUris), removedUris };
+}
+
+/** Whether every player resolves `uri`, in the playlist at `url`, to one of `advertHosts`. */
+export function isOnAdvertHost(uri: string, url: string, advertHosts: string[]): boolean {
+  try {
+    return PLAIN_URI_PATTERN.test(uri) && advertHosts.includes(new URL(uri, url).host);
+  } catch {
+    return false;
+  }
 }
 
 function filterHls(text: string, checkUris: UriCheck): string {

@@ -6,8 +6,8 @@ import { Cdn } from "./cdn.js";
 import type { Bytes } from "./crypto.js";
 import { EntitlementHolder, EXPIRY_MARGIN_MS } from "./entitlement.js";
 import { convertError, describeUri, ManifestUnavailableError, OriginError } from "./errors.js";
-import { filterResponse } from "./interstitials.js";
-import { hasSegmentKey, mayHaveSegmentKey, removeAdvertKeys } from "./keys.js";
+import { filterResponse, isOnAdvertHost } from "./interstitials.js";
+import { confineKeysToAdverts, findTitleKeyLevel, getKeyLevel, KEY_LEVELS } from "./keys.js";
 import { listSuffixes, TitleLocations } from "./locations.js";
 import { decodeText, getDirectory, Manifest, ROOT_PATH, verifyFile } from "./manifest.js";
 import { OriginMeter } from "./meter.js";
@@ -77,7 +77,8 @@ export class TitleLoader {
   #hasSegment = false;
   /** The text of the player's current top playlist, if that is the title's and has content steering. */
   #steeredPlaylist: string | undefined;
-  #mayHaveSegmentKey = false;
+  /** The highest level of key that the title's own playlists are known to admit. */
+  #titleKeyLevel = KEY_LEVELS.none;
 
   constructor(host: LoaderHost, options: Options, publisherKeys: Bytes[]) {
     this.#host = host;
@@ -227,14 +228,16 @@ export class TitleLoader {
     const advertHosts = this.#options.rewrittenPlaylists?.advertHosts;
     if (!advertHosts) return response;
     const filtered = filterResponse(response, advertHosts, (error) => this.#host.reportError(error));
-    const hasKey = () => hasSegmentKey(removeAdvertKeys(decodeText(filtered.data), advertHosts));
+    const text = decodeText(filtered.data);
+    const keyLevel = getKeyLevel(text);
     // An advert's own playlist may have any key.
-    if (!this.#mayHaveSegmentKey && !advertHosts.includes(url.host) && hasKey()) {
-      this.#mayHaveSegmentKey = await this.#retryDuringOutage(request, () => mayHaveSegmentKey(manifest, this.cdn));
-      const message = `${describeUri(url.href)} has a key for whole segments, but no signed playlist has one`;
-      if (!this.#mayHaveSegmentKey) throw new ChunkpayError("not_listed", message);
-    }
-    return filtered;
+    if (keyLevel <= this.#titleKeyLevel || advertHosts.includes(url.host)) return filtered;
+    const confined = confineKeysToAdverts(text, (uri) => isOnAdvertHost(uri, response.url, advertHosts));
+    if (confined) return { ...filtered, data: new TextEncoder().encode(confined).buffer };
+    const titleLevel = await this.#retryDuringOutage(request, () => findTitleKeyLevel(manifest, this.cdn, keyLevel));
+    this.#titleKeyLevel = Math.max(this.#titleKeyLevel, titleLevel);
+    if (keyLevel <= titleLevel) return filtered;
+    throw new ChunkpayError("not_listed", `${describeUri(url.href)} has a kind of key that the title does not have`);
   }
 
   async #verifyPlaylist(request: PlayerRequest, response: HttpResponse): Promise<void> {
