@@ -107,6 +107,12 @@ func (e *example) addChargeback(pending, readCash int64) {
 	e.statement.Attempts = []Attempt{{Code: protocol.CodeUnavailable}}
 }
 
+// addFinalChargeback takes 500 from the payer after all other operations.
+func (e *example) addFinalChargeback() {
+	e.add(Operation{Kind: KindChargeback, Deposit: &admin.Deposit{Amount: 500, Class: payword.Cash}}, Attempt{Amount: 500})
+	e.FinalBalances[payer].Cash -= 500
+}
+
 func getLastAttempt(o *Operation) *Attempt { return &o.Attempts[len(o.Attempts)-1] }
 
 func TestValidHistoriesPass(t *testing.T) {
@@ -114,6 +120,10 @@ func TestValidHistoriesPass(t *testing.T) {
 		"the example":          func(*example) {},
 		"a chargeback":         func(e *example) { e.addChargeback(0, 3500) },
 		"a pending chargeback": func(e *example) { e.addChargeback(500, 4000) },
+		"two chargebacks": func(e *example) {
+			e.addChargeback(0, 3500)
+			e.addFinalChargeback()
+		},
 		"a refund that is still on its way": func(e *example) {
 			*e.settledRead.Attempts[0].Balance = protocol.Balance{Cash: 4000, Escrow: 1000}
 		},
@@ -144,6 +154,10 @@ func TestEachRuleCanFail(t *testing.T) {
 	}{
 		{"repeat is credited again", RuleChain, func(e *example) { getLastAttempt(e.interim).Redeemed[0].CreditedCount = 4 }},
 		{"read misses a chargeback", RuleBalance, func(e *example) { e.addChargeback(0, 4000) }},
+		{"read misses a chargeback that another follows", RuleBalance, func(e *example) {
+			e.addChargeback(0, 4000)
+			e.addFinalChargeback()
+		}},
 		{"final chain is acknowledged", RuleChain, func(e *example) { e.late.Attempts[0].Redeemed[0].Code = protocol.CodeOK }},
 		{"open chain is reported final", RuleChain, func(e *example) { getLastAttempt(e.interim).Redeemed[0].Code = protocol.CodeAlreadyFinal }},
 		{"stale read", RuleBalance, func(e *example) { e.payeeRead.Attempts[0].Balance = &protocol.Balance{} }},

@@ -120,7 +120,7 @@ func (b *stepBuilder) addReplyStep(o *Operation, attempt *Attempt) {
 		}
 	}
 	if attempt.Balance != nil {
-		limit, pendingLimit := b.findLimit(attempt.Return), b.findPendingLimit(attempt.Call)
+		limit, pendingLimit := b.findLimit(attempt.Return), b.findPendingLimit(attempt)
 		transitions = append(transitions, func(s *accountState) *Violation {
 			s.maxPending = min(s.maxPending, pendingLimit)
 			return s.observeBalance(*attempt.Balance, limit)
@@ -139,12 +139,14 @@ func (b *stepBuilder) addReplyStep(o *Operation, attempt *Attempt) {
 	}})
 }
 
-// findPendingLimit returns the most cash that chargebacks can await from now on. That amount only falls after a reply.
-func (b *stepBuilder) findPendingLimit(now time.Duration) (limit int64) {
+// findPendingLimit returns the most cash that chargebacks can await during attempt. That amount only falls after a reply.
+func (b *stepBuilder) findPendingLimit(attempt *Attempt) (limit int64) {
 	for _, o := range b.chargebacks {
-		if reply := o.findDefiniteAttempt(); reply.Return < now {
+		switch reply := o.findDefiniteAttempt(); {
+		case o.Attempts[0].Call > attempt.Return:
+		case reply.Return < attempt.Call:
 			limit += reply.Pending
-		} else {
+		default:
 			limit += o.Deposit.Amount
 		}
 	}
