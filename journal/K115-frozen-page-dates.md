@@ -12,3 +12,6 @@ The first fix caused [a regression](K156-gateway-clock-step.md).
 The tester's script passed on the real programs.
 
 [K202](K202-frozen-page-order.md) has replaced this fix and its test.
+
+**What remains.** A broker of 0.4.0 sends no position, and a much earlier date can mean a corrected clock or a former leader's old page. The documented upgrade replaces the brokers first, except on Kubernetes.
+The first upgraded leader's pages end the fault. `TestFreezeFollowsAWrongDateFromTheEarlierRelease` is expected to fail.

@@ -6,8 +6,9 @@
 
 **Fix.** Each page is preceded by the shard's generation and entry count, in the form of a page that a gateway of 0.4.0 stores and never reads. A page is ignored only if neither its position nor its date is later.
 The gateway's own clock has no part in it any more. The position alone would hide all pages after an abandoned restore. Accepting any page after a few seconds was rejected, because a paused leader can send its old pages when it resumes.
-A former leader's page can still win if it arrives last and its clock is ahead by more than the time between the two.
+That first fix let a former leader's page win if it arrived last with a later date, as from a clock that is 4 s fast. Within one generation, a lower position now also loses unless its date is over 30 s later,
+which is meant for a rollback of all disks. This case was found by reading, and shown only in the test.
 
 **Cost.** One more message of about 40 bytes for each page.
 
-**Test.** `TestPageIsIgnoredOnlyIfItsDateAndPositionAreEarlier` replaces the tests of K115 and K156, and has their cases with positions. A reviewer (a model) showed that the old test fails without them: while a broker of 0.4.0 leads, K115 is as in that release. The three new scripts showed the bug before the fix. They and those of K115 and K156 now exit with 0.
+**Test.** `TestOnlyThePageOfAFormerLeaderIsIgnored` replaces the tests of K115 and K156, and has their cases with positions. A reviewer (a model) showed that the old test fails without them: while a broker of 0.4.0 leads, K115 is as in that release. The three new scripts showed the bug before the fix. They and those of K115 and K156 now exit with 0.

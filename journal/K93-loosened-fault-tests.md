@@ -19,7 +19,8 @@
 | Caddy's log | It accepts 503 beside 502 | Replaced by two cases, which require 502 without checks and 503 after failed ones, and which also read the debug log |
 | The burst with brokers short of CPU, and the joins behind nginx | The p99 was only logged | The burst enforces 500 ms, and missed them in most runs of 0.4.0. Behind nginx they are an expected failure of [K174](K174-overload-latency-goals.md), and 10 s are enforced |
 | `TestCongestionEnds` with a queue of 20 s | Added with K17, and first run later | Its 150 s are an expected failure of [K17](K17-long-packet-queue.md). Its 300 s are enforced |
-| The starved leader of K23 | For a short time, it was repeated until it passed | It has one attempt, whose open may fail only at its timeout |
+| The starved leader of K23 | For a short time, it was repeated until it passed, and then skipped at a timeout | It has one attempt, which must succeed |
+| The history checker, with K144 | A later chargeback hid a stale read after an earlier one | Only chargebacks that were called before a read ended may be pending in it |
 
 **An intermittent failure.** `TestHAProxyPrefersASlowHostToAHungOne` failed once on a busy host. Its slow host is a handler in the test's process, where another test made 2,000 TLS handshakes at the same time.
 On two cores with the race detector, it failed 2 of 4 runs beside that flood, and 0 of 8 without it. Pausing or starving HAProxy did not fail its checks. The flood now runs alone.

@@ -21,9 +21,17 @@ type frozenPage struct {
 	accounts map[payword.AccountID]struct{}
 }
 
-// precedes needs an earlier date and no later position. A clock may be wrong, and an abandoned restore lowers the position.
+// maxFormerLeaderLead bounds how far the date of a former leader's page can exceed that of its successor's.
+const maxFormerLeaderLead = 30 * time.Second
+
+// precedes reports whether p comes from a former leader. The date alone does not tell, because a clock may be wrong.
+// Nor does the position, which an abandoned restore or a rollback of all disks lowers.
 func (p *frozenPage) precedes(other *frozenPage) bool {
-	return p.readAtMillis < other.readAtMillis && bytes.Compare(p.position[:], other.position[:]) <= 0
+	order, limitMillis := bytes.Compare(p.position[:], other.position[:]), other.readAtMillis
+	if order < 0 && p.position.SharesGeneration(other.position) {
+		limitMillis += maxFormerLeaderLead.Milliseconds()
+	}
+	return order <= 0 && p.readAtMillis < limitMillis
 }
 
 // continuationKey holds the fields of a wire.FrozenPage that continues another.

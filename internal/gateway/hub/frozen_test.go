@@ -2,6 +2,7 @@ package hub
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"strconv"
 	"testing"
@@ -127,7 +128,7 @@ func TestPageOfFrozenAccountsMayExceedOneMessage(t *testing.T) {
 	})
 }
 
-func TestPageIsIgnoredOnlyIfItsDateAndPositionAreEarlier(t *testing.T) {
+func TestOnlyThePageOfAFormerLeaderIsIgnored(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		position   wire.FrozenPosition
 		dateOffset time.Duration
@@ -137,6 +138,8 @@ func TestPageIsIgnoredOnlyIfItsDateAndPositionAreEarlier(t *testing.T) {
 		"all clocks were corrected":     {wire.NewFrozenPosition(1, 512), -time.Hour, true},
 		"restore with an earlier clock": {wire.NewFrozenPosition(2, 5), -time.Hour, true},
 		"abandoned restore":             {wire.NewFrozenPosition(0, 5), time.Second, true},
+		"former leader's clock is fast": {wire.NewFrozenPosition(1, 299), 9 * time.Second, false},
+		"all disks were rolled back":    {wire.NewFrozenPosition(1, 200), time.Minute, true},
 		"former leader":                 {wire.NewFrozenPosition(1, 299), -time.Second, false},
 	} {
 		for _, firstOffset := range []time.Duration{0, time.Hour, -time.Hour} {
@@ -156,4 +159,26 @@ func TestPageIsIgnoredOnlyIfItsDateAndPositionAreEarlier(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A broker of release 0.4 sends no position, so only the dates order its pages.
+func TestFreezeFollowsAWrongDateFromTheEarlierRelease(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		id, publisher := deriveTestAccount("alice"), tracker.NewFrozenPublisher(f.fleet.services[0])
+		publish := func(position wire.FrozenPosition, offset time.Duration, accounts ...payword.AccountID) {
+			publisher.WithdrawShard(id.Shard(f.ShardCount))
+			publisher.PublishShard(id.Shard(f.ShardCount), f.ShardCount, accounts, position, time.Now().Add(offset))
+			publisher.SendPages()
+			f.fleet.deliverItems()
+		}
+		publish(wire.FrozenPosition{}, time.Hour)
+		publish(wire.FrozenPosition{}, 0, id)
+		var err error
+		if !f.access.isFrozen(id) {
+			err = errors.New("the gateway ignores the freeze")
+		}
+		testutil.ExpectBug(t, "K115", err)
+		publish(wire.NewFrozenPosition(0, 1), 0, id)
+		testutil.RequireEqual(t, "frozen under an upgraded leader", f.access.isFrozen(id), true)
+	})
 }

@@ -34,6 +34,11 @@ func NewFrozenPosition(generation uint16, entryCount uint64) (position FrozenPos
 	return position
 }
 
+// SharesGeneration reports whether both positions are known, and in one generation.
+func (p FrozenPosition) SharesGeneration(other FrozenPosition) bool {
+	return p != FrozenPosition{} && other != FrozenPosition{} && [2]byte(p[:]) == [2]byte(other[:])
+}
+
 // FindFrozenPage returns the FrozenPage.Number of account.
 func FindFrozenPage(account payword.AccountID, shardCount uint16) uint32 {
 	// The first four bytes select the shard.
