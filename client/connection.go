@@ -15,7 +15,7 @@ const stableConnectionAge = 10 * time.Second
 var errDisconnectCalled = errors.New("client: Disconnect was called")
 
 // Dialer opens the WebSocket of the gateway at a host:port address. The Conn may put off
-// the upgrade request until its first WriteFrame, in order to send that frame in it.
+// the upgrade request until its first WriteFrame.
 type Dialer interface {
 	Dial(ctx context.Context, address string) (Conn, error)
 }

@@ -16,10 +16,6 @@ import (
 // offers no flow control, so an overflow ends the connection.
 const maxQueuedFrames = 256
 
-// hasOpenFailed keeps the first frame out of the page's later upgrade requests. A browser fails
-// a WebSocket whose subprotocols a proxy has dropped, and does not say why.
-var hasOpenFailed bool
-
 // stalledOpenTime is the age at which a WebSocket that has not opened yields to a speculative dial.
 const stalledOpenTime = loginFailoverDelay * 3 / 4
 
@@ -73,8 +69,7 @@ type browserSocket struct {
 
 var socketHandlerNames = []string{"onopen", "onmessage", "onclose"}
 
-// Dial implements Dialer. A browser takes the subprotocols when it starts to connect, so the
-// connection is made by the first WriteFrame.
+// Dial implements Dialer. The connection is made by the first WriteFrame.
 func (d BrowserDialer) Dial(_ context.Context, address string) (Conn, error) {
 	url := "wss://" + address + protocol.ConnectPath
 	if d.FormatURL != nil {
@@ -83,26 +78,20 @@ func (d BrowserDialer) Dial(_ context.Context, address string) (Conn, error) {
 	return &browserSocket{url: url, opened: make(chan struct{}), frames: make(chan []byte, maxQueuedFrames), closed: make(chan struct{})}, nil
 }
 
-// connect opens the WebSocket, and reports whether frame was sent in its request.
-func (s *browserSocket) connect(frame []byte) (isSent bool, err error) {
+// connect opens the WebSocket. The request carries no frame, since a proxy may log its headers.
+func (s *browserSocket) connect() error {
 	if s.closeErr != nil {
-		return false, s.closeErr
+		return s.closeErr
 	}
 	constructor := js.Global().Get("WebSocket")
 	if constructor.Type() != js.TypeFunction {
-		return false, errors.New("this browser has no WebSocket")
+		return errors.New("this browser has no WebSocket")
 	}
 	closeStalledSockets(s.url)
 	openingSockets[s] = time.Now()
 	defer delete(openingSockets, s)
-	var subprotocols []any
-	if isSent = len(frame) <= protocol.MaxUpgradeFrameSize && !hasOpenFailed; isSent {
-		for _, subprotocol := range protocol.EncodeUpgradeFrame(frame) {
-			subprotocols = append(subprotocols, subprotocol)
-		}
-	}
-	if err := jsbridge.Try(func() { s.socket = constructor.New(s.url, subprotocols) }); err != nil {
-		return false, err
+	if err := jsbridge.Try(func() { s.socket = constructor.New(s.url) }); err != nil {
+		return err
 	}
 	s.socket.Set("binaryType", "arraybuffer")
 	s.listener = js.FuncOf(func(_ js.Value, arguments []js.Value) any {
@@ -118,11 +107,9 @@ func (s *browserSocket) connect(frame []byte) (isSent bool, err error) {
 	}
 	select {
 	case <-s.opened: // ReadFrame returns the refusal that may have followed at once.
-		// A gateway that selects no subprotocol has not seen the frame.
-		return isSent && s.socket.Get("protocol").String() == protocol.Subprotocol, nil
+		return nil
 	default:
-		hasOpenFailed = hasOpenFailed || !errors.Is(s.closeErr, errOpenStalled)
-		return false, s.closeErr
+		return s.closeErr
 	}
 }
 
@@ -162,7 +149,7 @@ func (s *browserSocket) ReadFrame() ([]byte, error) {
 
 func (s *browserSocket) WriteFrame(frame []byte) error {
 	if s.socket.IsUndefined() {
-		if isSent, err := s.connect(frame); isSent || err != nil {
+		if err := s.connect(); err != nil {
 			return err
 		}
 	}

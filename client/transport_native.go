@@ -119,29 +119,23 @@ type webSocket struct {
 	hasRaisedLimit bool
 }
 
-// upgrade performs the WebSocket handshake unless that is done, with frame in the request
-// if it fits. It reports whether it has sent frame.
-func (w *webSocket) upgrade(frame []byte) (isSent bool, err error) {
+// upgrade performs the WebSocket handshake unless that is done. The request carries no frame,
+// since a proxy may log its headers, and the first frame has the login token.
+func (w *webSocket) upgrade() error {
 	w.upgradeOnce.Do(func() {
-		// The request must fit the buffer, so that it is one TLS record.
-		dialer := ws.Dialer{WriteBufferSize: 2 * protocol.MaxUpgradeFrameSize}
-		if isSent = len(frame) > 0 && len(frame) <= protocol.MaxUpgradeFrameSize; isSent {
-			dialer.Protocols = protocol.EncodeUpgradeFrame(frame)
-		}
-		buffered, handshake, err := dialer.Upgrade(w.stream, &url.URL{Scheme: "wss", Host: w.address, Path: protocol.ConnectPath})
-		// A gateway that selects no subprotocol has ignored the frame.
-		w.reader, w.upgradeErr, isSent = w.stream, err, isSent && handshake.Protocol == protocol.Subprotocol
+		buffered, _, err := ws.Dialer{}.Upgrade(w.stream, &url.URL{Scheme: "wss", Host: w.address, Path: protocol.ConnectPath})
+		w.reader, w.upgradeErr = w.stream, err
 		if buffered != nil {
 			early, _ := buffered.Peek(buffered.Buffered()) // Reading buffered bytes cannot fail.
 			w.reader = io.MultiReader(bytes.NewReader(bytes.Clone(early)), w.stream)
 			ws.PutReader(buffered)
 		}
 	})
-	return isSent, w.upgradeErr
+	return w.upgradeErr
 }
 
 func (w *webSocket) ReadFrame() ([]byte, error) {
-	if _, err := w.upgrade(nil); err != nil {
+	if err := w.upgrade(); err != nil {
 		return nil, err
 	}
 	var frame []byte
@@ -178,7 +172,7 @@ func (w *webSocket) ReadFrame() ([]byte, error) {
 }
 
 func (w *webSocket) WriteFrame(frame []byte) error {
-	if isSent, err := w.upgrade(frame); isSent || err != nil {
+	if err := w.upgrade(); err != nil {
 		return err
 	}
 	return w.writeMasked(ws.NewBinaryFrame(frame))

@@ -78,41 +78,6 @@ func TestTLSDialerResumesSessionsAndReadsFragments(t *testing.T) {
 	}
 }
 
-func TestFirstFrameArrivesOnceInOrAfterTheUpgradeRequest(t *testing.T) {
-	for _, testCase := range []struct {
-		size                            int
-		acceptsFrame, expectedInRequest bool
-	}{{protocol.MaxUpgradeFrameSize, true, true}, {protocol.MaxUpgradeFrameSize + 1, true, false}, {100, false, false}} {
-		inRequest, afterRequest := make(chan []byte, 1), make(chan []byte, 2)
-		server, tlsConfig := startTLSServer(t, func(writer http.ResponseWriter, request *http.Request) {
-			_, encoded, _ := strings.Cut(request.Header.Get("Sec-WebSocket-Protocol"), ", ")
-			if frame, _ := protocol.DecodeUpgradeFrame(encoded); frame != nil && testCase.acceptsFrame {
-				inRequest <- frame
-			}
-			upgrader := ws.HTTPUpgrader{Protocol: func(name string) bool { return testCase.acceptsFrame && name == protocol.Subprotocol }}
-			conn, _, _, err := upgrader.Upgrade(request, writer)
-			for err == nil {
-				var frame []byte
-				if frame, err = wsutil.ReadClientBinary(conn); err == nil {
-					afterRequest <- frame
-				}
-			}
-		})
-		conn, err := (&TLSDialer{TLS: tlsConfig}).Dial(t.Context(), server.Listener.Addr().String())
-		testutil.RequireNoError(t, err)
-		testutil.RequireNoError(t, conn.WriteFrame(make([]byte, testCase.size)))
-		testutil.RequireNoError(t, conn.WriteFrame([]byte("second")))
-		testutil.RequireEqual(t, "sent in the request", len(inRequest) == 1, testCase.expectedInRequest)
-		first := afterRequest
-		if testCase.expectedInRequest {
-			first = inRequest
-		}
-		testutil.RequireEqual(t, "size of the first frame", len(<-first), testCase.size)
-		testutil.RequireEqual(t, "second frame", string(<-afterRequest), "second")
-		testutil.RequireNoError(t, conn.Close())
-	}
-}
-
 func TestTLSDialerStopsAStalledHandshake(t *testing.T) {
 	dialer := &TLSDialer{DialTCP: func(context.Context, string, string) (net.Conn, error) {
 		conn, _ := net.Pipe()

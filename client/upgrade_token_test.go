@@ -3,33 +3,40 @@
 package client
 
 import (
-	"bytes"
-	"errors"
 	"net/http"
-	"strings"
 	"testing"
 
 	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
 func TestLoginTokenIsInNoHeader(t *testing.T) {
-	const token = "login token"
-	headers := make(chan string, 1)
+	headers, frames := make(chan http.Header, 1), make(chan []byte, 2)
 	server, tlsConfig := startTLSServer(t, func(writer http.ResponseWriter, request *http.Request) {
-		headers <- request.Header.Get("Sec-WebSocket-Protocol")
-		_, _, _, _ = ws.UpgradeHTTP(request, writer) // After a failure, WriteFrame fails too.
+		headers <- request.Header
+		conn, _, _, err := ws.UpgradeHTTP(request, writer) // After a failure, WriteFrame fails too.
+		for err == nil {
+			var frame []byte
+			if frame, err = wsutil.ReadClientBinary(conn); err == nil {
+				frames <- frame
+			}
+		}
 	})
 	conn := testutil.Must((&TLSDialer{TLS: tlsConfig}).Dial(t.Context(), server.Listener.Addr().String()))
 	defer conn.Close()
-	testutil.RequireNoError(t, conn.WriteFrame(protocol.AppendMessage(nil, 1, &protocol.Hello{Version: protocol.Version, LoginToken: token})))
-	var violation error
-	for subprotocol := range strings.SplitSeq(<-headers, ", ") {
-		if frame, _ := protocol.DecodeUpgradeFrame(subprotocol); bytes.Contains(frame, []byte(token)) {
-			violation = errors.New("the header Sec-WebSocket-Protocol, which a proxy may log, has the login token")
-		}
+	hello := string(protocol.AppendMessage(nil, 1, &protocol.Hello{Version: protocol.Version, LoginToken: "login token"}))
+	testutil.RequireNoError(t, conn.WriteFrame([]byte(hello)))
+	testutil.RequireNoError(t, conn.WriteFrame([]byte("second")))
+	header := <-headers
+	for _, name := range []string{"Connection", "Upgrade", "Sec-WebSocket-Key", "Sec-WebSocket-Version"} {
+		header.Del(name)
 	}
-	testutil.ExpectBug(t, "K33", violation)
+	if len(header) > 0 {
+		t.Errorf("the upgrade request has the further headers %v, expected none", header)
+	}
+	testutil.RequireEqual(t, "first frame", string(<-frames), hello)
+	testutil.RequireEqual(t, "second frame", string(<-frames), "second")
 }

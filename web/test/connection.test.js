@@ -190,7 +190,7 @@ describe("a page's connection", { skip: findSkipReason("chrome"), concurrency: 4
 
   for (const browserName of ["chrome", "firefox"]) {
     test(
-      `${browserName} logs in behind a proxy that drops Sec-WebSocket-Protocol`,
+      `${browserName} logs in without Sec-WebSocket-Protocol, which a proxy may log or drop`,
       { skip: findSkipReason(browserName) },
       async (t) => {
         const { proxy, viewer } = await createProxiedViewer(t, { title: "alone", isFunded: true });
@@ -200,7 +200,7 @@ describe("a page's connection", { skip: findSkipReason("chrome"), concurrency: 4
         proxy.droppedHeaders = ["sec-websocket-protocol"];
         await viewer.open(ownBrowser);
         await viewer.waitUntil("it is connected", ({ statistics }) => statistics?.connected);
-        // It remembers what worked.
+        assert.equal(proxy.subprotocolCount, 0);
         proxy.requests = [];
         proxy.sockets.forEach((socket) => socket.destroy());
         await waitUntil("it has reconnected", () => proxy.requests.length > 0);

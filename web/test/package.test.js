@@ -141,11 +141,10 @@ describe("the package, installed outside the checkout", { skip: findSkipReason("
           send.call(this, data);
         };
       }
-      // The first frame travels in the subprotocols.
       window.WebSocket = class extends WebSocket {
         constructor(url, protocols) {
           super(url, protocols);
-          window.sentText += url + atob(protocols[1].slice("frame.".length).replaceAll("-", "+").replaceAll("_", "/"));
+          window.sentText += url + protocols;
         }
       };
       // Each connection gets new TURN credentials. The site is no TURN server, so the pair connects directly.

@@ -28,12 +28,14 @@ function readFrames(socket, handleFrame) {
 export class GatewayProxy {
   /** The path of each request, including those that open a WebSocket. */
   requests = [];
-  /** The frames from pages as `{ timeMs, data }`, including one that travels in an upgrade request. */
+  /** The frames from pages as `{ timeMs, data }`. */
   frames = [];
   /** The open WebSockets of pages. */
   sockets = new Set();
   /** The names, in lower case, of the request headers that are not forwarded. */
   droppedHeaders = [];
+  /** The number of upgrade requests that have offered a subprotocol. */
+  subprotocolCount = 0;
   #isDown = false;
   #server;
 
@@ -76,8 +78,7 @@ export class GatewayProxy {
     this.requests.push(url);
     if (this.#isDown) return socket.destroy();
     const recordFrame = (data) => this.frames.push({ timeMs: performance.now(), data });
-    const firstFrame = headers["sec-websocket-protocol"]?.split("frame.")[1];
-    if (firstFrame) recordFrame(Buffer.from(firstFrame, "base64url"));
+    if ("sec-websocket-protocol" in headers) this.subprotocolCount++;
     const lines = Object.entries(headers)
       .filter(([name]) => !this.droppedHeaders.includes(name))
       .map(([name, value]) => `${name}: ${value}\r\n`);
