@@ -26,6 +26,8 @@ type injector struct {
 	random  *rand.Rand
 	cluster *cluster.Cluster
 	admin   *adminclient.Client
+	// adminToken authorizes the calls that bypass admin.
+	adminToken string
 	// upgrade is Options.Upgrade.
 	upgrade *Upgrade
 	// shuffled holds all brokers, in a new order for each fault.
@@ -66,6 +68,7 @@ var faults = map[string]func(*injector){
 	"rollback":      (*injector).rollBackDisks,
 
 	"rolling-restart":  (*injector).restartAllInTurn,
+	"cluster-writes":   (*injector).copyClusterWrites,
 	"rotate-authority": (*injector).rotateAuthority,
 
 	"old-quorum":        func(n *injector) { n.formOldQuorum(n.cluster.Kill) },

@@ -18,19 +18,20 @@ import (
 // writesPerLateAccount is small, so that many writes are refused because their account or deposit does not exist yet.
 const writesPerLateAccount = 6
 
-// AdminWrite is one call of the admin API. Its account has no other writer and no viewer.
+// AdminWrite is one call of the admin API. Its account, if it has one, has no other writer and no viewer.
 type AdminWrite struct {
-	Account, CallID, Path string
-	Body                  json.RawMessage
+	Account, CallID, Method, Path string
+	Body                          json.RawMessage
 	// Code is the final code of the call, or of its only item.
 	Code protocol.Code
 }
 
-// LateCopy is one more attempt of an AdminWrite that had ended, with the state of its account before and after.
+// LateCopy is one more attempt of an AdminWrite that had ended, with the state of its account or of the cluster before and after.
 type LateCopy struct {
-	Write         AdminWrite
-	Code          protocol.Code
-	Before, After admin.Account
+	Write                       AdminWrite
+	Code                        protocol.Code
+	Before, After               admin.Account
+	ClusterBefore, ClusterAfter ClusterState
 }
 
 // lateCopySender sends random writes of every kind, and a copy of each after a random number of later ones.
@@ -71,7 +72,7 @@ const lateGrantSeconds = 60
 func (s *lateCopySender) drawWrite(account string) AdminWrite {
 	s.writeCount++
 	reference, amount, card := fmt.Sprint("late-reference-", s.writeCount), 1+s.random.Int64N(1000), "card-of-"+account
-	write := AdminWrite{Account: account, CallID: fmt.Sprint("call-", s.random.Uint64())}
+	write := AdminWrite{Account: account, Method: http.MethodPost, CallID: fmt.Sprint("call-", s.random.Uint64())}
 	if drawPercent(s.random, 8) {
 		write.Path = fmt.Sprintf("%s%d/close", admin.PathPeriods, s.openPeriod+s.random.Uint32N(2))
 		return write
@@ -111,43 +112,47 @@ func (s *lateCopySender) recordEffect(write AdminWrite) {
 
 func (s *lateCopySender) sendCopy(ctx context.Context, write AdminWrite) {
 	sent := LateCopy{Write: write}
-	read := AdminWrite{Path: admin.PathAccounts + write.Account}
-	s.callUntilFinal(ctx, http.MethodGet, read, &sent.Before)
+	read := AdminWrite{Method: http.MethodGet, Path: admin.PathAccounts + write.Account}
+	s.callUntilFinal(ctx, read, &sent.Before)
 	sent.Code = s.sendWrite(ctx, write)
-	if s.callUntilFinal(ctx, http.MethodGet, read, &sent.After); ctx.Err() == nil {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.history.LateCopies = append(s.history.LateCopies, sent)
+	if s.callUntilFinal(ctx, read, &sent.After); ctx.Err() == nil {
+		s.recordLateCopy(sent)
 	}
+}
+
+func (r *recorder) recordLateCopy(sent LateCopy) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.history.LateCopies = append(r.history.LateCopies, sent)
 }
 
 func (s *lateCopySender) sendWrite(ctx context.Context, write AdminWrite) protocol.Code {
 	var reply admin.ResultList[admin.Result]
-	if code := s.callUntilFinal(ctx, http.MethodPost, write, &reply); len(reply.Results) == 0 {
+	if code := s.callUntilFinal(ctx, write, &reply); len(reply.Results) == 0 {
 		return code
 	}
 	return reply.Results[0].Code
 }
 
 // callUntilFinal repeats call at random brokers until its code is final, or ctx ends.
-func (s *lateCopySender) callUntilFinal(ctx context.Context, method string, call AdminWrite, reply any) protocol.Code {
+func (s *lateCopySender) callUntilFinal(ctx context.Context, call AdminWrite, reply any) protocol.Code {
 	for {
 		// A very short timeout leaves an attempt under way, which is a late copy too.
 		timeout := replyTimeout
 		if drawPercent(s.random, 10) {
 			timeout = drawDuration(s.random, 0, 40*time.Millisecond)
 		}
-		if code := s.callOnce(ctx, method, call, timeout, reply); !code.Retryable() || sleep.For(ctx, retryInterval) != nil {
+		if code := s.callOnce(ctx, call, timeout, reply); !code.Retryable() || sleep.For(ctx, retryInterval) != nil {
 			return code
 		}
 	}
 }
 
-func (s *lateCopySender) callOnce(ctx context.Context, method string, call AdminWrite, timeout time.Duration, reply any) protocol.Code {
+func (s *lateCopySender) callOnce(ctx context.Context, call AdminWrite, timeout time.Duration, reply any) protocol.Code {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	address := drawElement(s.random, s.brokers).(*adminEndpoint).node.AdminAddress
-	request, err := http.NewRequestWithContext(ctx, method, "https://"+address+call.Path, bytes.NewReader(call.Body))
+	request, err := http.NewRequestWithContext(ctx, call.Method, "https://"+address+call.Path, bytes.NewReader(call.Body))
 	if err != nil {
 		return protocol.CodeMalformed
 	}
@@ -172,6 +177,8 @@ func (c *checker) checkLateCopies() {
 	for _, sent := range c.LateCopies {
 		if write := sent.Write; sent.Code != write.Code || sent.Before != sent.After || sent.Before.Account != write.Account {
 			c.report(RuleLateCopy, "%s %s returned %v, and its copy returned %v and changed %+v to %+v", write.Path, write.Body, write.Code, sent.Code, sent.Before, sent.After)
+		} else if sent.ClusterBefore != sent.ClusterAfter {
+			c.report(RuleLateCopy, "the copy of %s %s %s changed %+v to %+v", write.Method, write.Path, write.Body, sent.ClusterBefore, sent.ClusterAfter)
 		}
 	}
 }

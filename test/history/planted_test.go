@@ -116,6 +116,10 @@ var plantedBugs = []struct {
 		Original: "stored.entryNumber > scope.EntryCount {", Replacement: "false {",
 	}, []string{"kill"}},
 	{planted.Bug{
+		Name: "late copy of a change of the cluster is executed", File: "admin/adminserver/outcome.go",
+		Original: "} else if outcome.Duplicate {", Replacement: "} else if false {",
+	}, []string{"cluster-writes"}},
+	{planted.Bug{
 		Name: "packed redemption loses its final flag", File: "broker/pipeline/request_redeem.go",
 		Original:    "(*protocol.PackedRedeem)(&redeem).Transcode(c)",
 		Replacement: "(*protocol.PackedRedeem)(&redeem).Transcode(c); for index := range redeem.Redemptions { redeem.Redemptions[index].Final = false }",

@@ -78,10 +78,10 @@ func Run(ctx context.Context, running *cluster.Cluster, options Options) (*Histo
 	if err != nil {
 		return nil, err
 	}
-	sender := &lateCopySender{recorder: n.recorder, random: rand.New(rand.NewPCG(options.Seed, 3)), openPeriod: 1}
-	if sender.adminToken, err = issuer.IssueToken("billing", 24*time.Hour, auth.Claims{Roles: []auth.Role{auth.RoleBilling}}); err != nil {
+	if n.adminToken, err = issuer.IssueToken("billing", 24*time.Hour, auth.Claims{Roles: []auth.Role{auth.RoleBilling, auth.RoleOperator}}); err != nil {
 		return nil, err
 	}
+	sender := &lateCopySender{recorder: n.recorder, random: rand.New(rand.NewPCG(options.Seed, 3)), adminToken: n.adminToken, openPeriod: 1}
 	stopLoad := n.startLoad(ctx, options, sender.run)
 	if options.Upgrade != nil {
 		n.injectMixedFaults(options)
