@@ -13,21 +13,35 @@ The generation was the maximum that the surviving brokers knew, plus 1.
 
 A random incarnation for each override, as a restore has, does not work: the other shards compare it with their own, and would answer `chain_lost` to honest chains.
 
-What remains: an operator with another copy of `chunkpay.toml`, or a direct caller of the API, can still repeat a generation that no surviving disk knows. `--generation` and `min_generation` are for them, and
-`TestOverrideThroughTheAPIChoosesAnUnusedGeneration` is marked as an expected failure.
 The cost is that an override rewrites `chunkpay.toml`, which release 0.4 then refuses, and that brokers of 0.4 refuse the new field, so they need the command of their own release.
 
-## Why the remainder is open
+## An override that nothing remembers
 
-No choice of the number can close it. The second override sees the same disk and the same file whether or not the first took place, and its generation must also be the higher one: a lost chain of a higher, unknown generation
-is credited like one whose shard has not been heard from yet. That rules out a random step, and a step by the broker's ID. A number from the clock would be ordered, but 16 bits give steps of 80 minutes over ten years.
+An operator with another copy of `chunkpay.toml`, or a direct caller of the API, can still repeat a generation that no surviving disk knows. No choice of the number can prevent that. The second override sees the same disk
+and the same file whether or not the first took place, and its generation would also have to be the higher one: a lost chain of a higher, unknown generation is credited like one whose shard has not been heard from yet.
 
-An identity beside the number would work: a random incarnation for each override, which the item that announces the generation carries to the other shards. It needs a stored incarnation for each pair of shards and generation, since today a shard
-compares with its own, and so a new snapshot format and a changed check in every redemption. That was designed and not built, because a mistake in it would refuse honest chains after every override. The bug needs two overrides
-that each lose every disk that knew the last, and a second copy of the configuration.
+| Option | Verdict |
+| --- | --- |
+| A random step of the generation, or a step by the broker's ID | Not ordered |
+| A generation from the clock | 16 bits give steps of 80 minutes over ten years. A wider one changes the terms that released viewers verify |
+| A random incarnation, or a MAC key, for each override | Independent of clocks. But no chain is redeemable before the announcement arrives, and a lost or skipped announcement would refuse honest chains for good |
+| **The first chain number from the clock** | Ordered. If the clock is wrong, the ledger behaves as it did before |
 
-Its other effects are gone or visible: gateways follow the second override's settings ([K192](K192-stale-settings-within-a-generation.md)), and the backup refuses it as a rollback ([K77](K77-backup-follows-a-rollback.md)) once it has archived the first.
+From ledger version 4 on, an override numbers its chains from 1,024 times the seconds since 2026, and announces that number to every shard. A lower number answers `chain_lost`, in that generation and in any higher one that is not announced.
+The number never falls from one generation to the next, so a clock that steps back refuses no funded chain. The offsets of the settlement streams jump too, or a shard that knew the first override would skip the announcement.
 
-## Test
+The same mistake was in the other direction. A shard that was overridden after it had acknowledged another's announcement never received it again, and credited that shard's lost chains. The announcements are now repeated with the epoch ends.
 
-`TestTwoOverridesShareNoGeneration`, with a surviving disk, router, backup and cursor. The tester's script passes.
+The cost is 8 bytes in a snapshot for each pair of shards and generation, and chain numbers: an override in 2027 skips 3% of the 2^40 of its generation, and from 2051 on 75%.
+
+## What remains
+
+The two ranges overlap if the second clock is behind the first override's last chain, or if the first override opened more than 1,024 chains a second between one pair of shards, on average until the second. With 16 shards that is 262,000 a second in all.
+A shard below version 4 behaves as released. `TestChainOfAnUnknownOverrideIsLostAfterAClockStep` is expected to fail.
+
+Gateways follow the second override's settings ([K192](K192-stale-settings-within-a-generation.md)), and the backup refuses it as a rollback ([K77](K77-backup-follows-a-rollback.md)) once it has archived the first.
+
+## Tests
+
+`TestTwoOverridesShareNoGeneration`, with a surviving disk, router, backup and cursor, and `TestSecondOverrideThroughTheAPIRefusesTheChainsOfTheFirst`, both with real processes. In the ledger,
+`TestChainOfAnUnknownOverrideIsLost`, `TestOverriddenPayeeShardHearsOfLostChainsAgain` and `TestNoClockMakesAnOverrideRefuseAFundedChain`. The tester's script passes.

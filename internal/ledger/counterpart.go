@@ -76,6 +76,8 @@ type receivedChains struct {
 	// survivorCount on, and all generations in between, are then lost.
 	successor     uint16
 	survivorCount uint64
+	// firstNumber is that of the generation's first chain, without the incarnation. Lower ones are of a lost override.
+	firstNumber uint64
 	// marks holds the highest credited index of each open chain.
 	marks chainTable[uint16]
 }
@@ -121,18 +123,6 @@ func (p *counterpart) computeNewestGeneration() uint16 {
 		newest = max(newest, p.received[index].generation, p.received[index].successor)
 	}
 	return newest
-}
-
-// isLost reports whether the counterpart has lost the escrow of a chain that it issued.
-func (p *counterpart) isLost(generation uint16, sequence uint64) bool {
-	for index := range p.received {
-		received := &p.received[index]
-		if generation < received.successor &&
-			(generation > received.generation || generation == received.generation && sequence >= received.survivorCount) {
-			return true
-		}
-	}
-	return false
 }
 
 // clone returns a counterpart that shares only chain blocks with p.

@@ -158,7 +158,11 @@ func (s *Shard) startGeneration(start *op.StartGeneration, result *Result) proto
 		s.recordEndedSession(index)
 	}
 	s.mayHaveLostEntries = s.mayHaveLostEntries || !start.IsConsistent
+	firstNumber := s.computeFirstChainNumber()
 	s.generation, s.sessions, s.sessionCursor = start.Generation, table[session]{}, 0
+	if s.version >= op.Version4 && !start.IsConsistent {
+		s.skipChainNumbers(firstNumber)
+	}
 	s.sessionNames, s.assignments, s.assignmentCursor = table[uint64]{}, table[assignmentRow]{}, 0
 	s.rebuildSessionIndex()
 	return protocol.CodeOK

@@ -78,7 +78,7 @@ func (s *Shard) MarkRestored(id RestoreID, incarnation uint32) {
 }
 
 func (c *issuedChains) setIncarnation(incarnation uint64) {
-	first := incarnation << incarnationShift
+	first := incarnation<<incarnationShift | c.next&maxChainNumber
 	c.sealed, c.ended, c.next = first, first, first
 }
 

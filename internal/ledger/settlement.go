@@ -36,6 +36,8 @@ const (
 	// itemSuperseded tells the payee's shard that generation value replaced
 	// this one, of which only the chains below sequence survived.
 	itemSuperseded
+	// itemFirstNumber tells the payee's shard that the chain numbers of this generation begin at sequence. It needs op.Version4.
+	itemFirstNumber
 )
 
 type settlementItem struct {
@@ -51,7 +53,7 @@ func transcodeSettlementItems(c *codec.Codec, items *[]settlementItem, limit int
 		item := &(*items)[index]
 		c.Fields(itemSize).Uint8((*uint8)(&item.kind)).Uint16(&item.generation).Uint64(&item.sequence).Uint32(&item.value).End()
 		switch item.kind {
-		case itemClosed, itemEnded, itemSealed, itemSuperseded:
+		case itemClosed, itemEnded, itemSealed, itemSuperseded, itemFirstNumber:
 		default:
 			c.Fail(fmt.Errorf("%w: settlement item kind %d", codec.ErrInvalid, item.kind))
 		}
@@ -162,6 +164,7 @@ func (s *Shard) deliverMessage(delivery *op.Deliver, result *Result) protocol.Co
 		// Applying an item again has no effect.
 		*cursor = Cursor{Generation: message.start.Generation}
 		s.repeatEpochEnds(message.source)
+		s.repeatGenerations(message.source)
 	}
 	if message.start.Generation == cursor.Generation {
 		// The source drops only acknowledged items, so this skips items only
@@ -205,5 +208,10 @@ func (s *Shard) applyItem(source uint16, item *settlementItem) {
 	case itemSuperseded:
 		received := counterpart.ensureReceived(item.generation)
 		received.successor, received.survivorCount = uint16(item.value), item.sequence
+	case itemFirstNumber:
+		// The snapshot of an earlier version could not hold it.
+		if s.version >= op.Version4 {
+			counterpart.ensureReceived(item.generation).firstNumber = item.sequence
+		}
 	}
 }

@@ -74,6 +74,7 @@ func (s *state) Transcode(c *codec.Codec) {
 	if s.version >= op.Version4 {
 		c.Fields(24).Int64((*int64)(&s.writes.rotatedAt)).Int64((*int64)(&s.appliedWrites.rotatedAt)).Int64((*int64)(&s.refusedWrites.rotatedAt)).End()
 		c.Int64((*int64)(&s.endedSessions.rotatedAt))
+		s.transcodeFirstNumbers(c)
 		c.Uint32(&s.earlierAccountCount)
 		c.Uint32(&s.freeBillingRecordNumber)
 	}

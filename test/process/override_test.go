@@ -113,30 +113,42 @@ func TestOverrideDatesItsLossBeforeTheLostWrites(t *testing.T) {
 	})
 }
 
-// Without the operator's record, nothing that survives knows the first override.
-func TestOverrideThroughTheAPIChoosesAnUnusedGeneration(t *testing.T) {
+// Without the operator's record, nothing that survives knows the first override, so both start one generation.
+func TestSecondOverrideThroughTheAPIRefusesTheChainsOfTheFirst(t *testing.T) {
 	t.Parallel()
-	h := startOneShard(t)
+	h := startClusterWith(t, cluster.Options{GatewayCount: gatewayCount, Configure: func(settings *config.Cluster) {
+		settings.ShardCount = 2
+		settings.Payments.Price, settings.Payments.Fee = price, fee
+	}})
 	first, second, third := cluster.Broker(1), cluster.Broker(2), cluster.Broker(3)
+	payer, payee := h.connectPair()
 	h.requireBalancedAudit()
-	override := func(survivor config.Identity) (generation uint16) {
-		h.waitUntil("the override succeeds", func() bool {
-			result, err := h.admin.OverrideShard(h.ctx, admin.Override{Broker: survivor.ID, AcceptDataLoss: true})
-			if err == nil {
-				generation = result.Generation
-			}
-			return err == nil
-		})
-		return generation
+	override := func(survivor config.Identity) {
+		for shard := range uint16(2) {
+			h.waitUntil("the override succeeds", func() bool {
+				_, err := h.admin.OverrideShard(h.ctx, admin.Override{Shard: shard, Broker: survivor.ID, AcceptDataLoss: true})
+				return err == nil
+			})
+		}
 	}
-	testutil.RequireNoError(t, errors.Join(h.Kill(second), h.Kill(third)))
-	lostGeneration := override(first)
-	testutil.RequireNoError(t, errors.Join(h.Kill(first), h.Restart(second)))
-	var violation error
-	if override(second) == lostGeneration {
-		violation = fmt.Errorf("both overrides start generation %d", lostGeneration)
-	}
-	testutil.ExpectBug(t, "K8", violation)
+	testutil.RequireNoError(t, errors.Join(h.Kill(second), h.Kill(third), h.WipeDisk(third)))
+	override(first)
+	lost := h.openChain(payer, payee, 1000)
+	testutil.RequireNoError(t, errors.Join(h.Kill(first), h.WipeDisk(first)))
+	// Chain numbers follow whole seconds.
+	time.Sleep(time.Second)
+	testutil.RequireNoError(t, h.Restart(second))
+	override(second)
+	testutil.RequireNoError(t, errors.Join(h.Restart(first), h.Restart(third), h.WaitUntilReady(h.ctx, h.ListNodes()...)))
+	funded := h.openChain(payer, payee, 10)
+	testutil.RequireEqual(t, "code of the new chain", h.redeemUntilFinal(payee, funded.buildRedeem(10, true)).Code, protocol.CodeOK)
+	// Index 0 credits nothing.
+	h.waitUntil("the payee's shard has heard of the override", func() bool {
+		return h.redeemUntilFinal(payee, lost.buildRedeem(0, false)).Code != protocol.CodeOK
+	})
+	testutil.RequireEqual(t, "code of the lost chain", h.redeemUntilFinal(payee, lost.buildRedeem(1000, true)).Code, protocol.CodeChainLost)
+	testutil.RequireEqual(t, "payee's cash", h.readBalance(payee).Cash, 10*earning)
+	h.requireBalancedAudit()
 }
 
 func TestReconcileAcceptsTheRepeatOfADepositThatAnOverrideLost(t *testing.T) {

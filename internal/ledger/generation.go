@@ -1,0 +1,89 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/novellastream/chunkpay/internal/base/codec"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+)
+
+// An override cannot know the generation of an earlier one whose disks are all lost. It may repeat that
+// number, or stay below it. From op.Version4 on, it therefore numbers its chains from the time of its entry. The chains
+// of the earlier override then have lower numbers, unless a clock was set back or they outnumber chainNumbersPerSecond.
+// See journal/K8-two-overrides-one-generation.md.
+const (
+	// chainNumberOriginSeconds is 2026-01-01, in Unix time.
+	chainNumberOriginSeconds = 1_767_225_600
+	// chainNumbersPerSecond applies to each pair of shards. It makes a first number the start of a block.
+	chainNumbersPerSecond = sequencesPerBlock
+	// maxFirstChainNumber is reached in 2051. It leaves a quarter of the numbers to a generation whose clock is far ahead.
+	maxFirstChainNumber = (maxChainNumber + 1) / 4 * 3
+	// outboxOffsetsPerChainNumber is far more than the settlement items that one chain causes.
+	outboxOffsetsPerChainNumber = 1 << 16
+)
+
+// computeFirstChainNumber returns that of the generation which the current entry starts. It is at least that of the current
+// generation, because a shard that has not yet heard of the new one refuses lower numbers.
+func (s *Shard) computeFirstChainNumber() uint64 {
+	seconds := min(max(s.entry.wallMillis/1000-chainNumberOriginSeconds, 0), maxFirstChainNumber/chainNumbersPerSecond)
+	return max(uint64(seconds)*chainNumbersPerSecond, s.counterparts[s.id].findFirstNumber(s.generation))
+}
+
+// skipChainNumbers makes the current generation, which must not have issued a chain, begin at firstNumber.
+func (s *Shard) skipChainNumbers(firstNumber uint64) {
+	for payeeShard := range s.shardCount {
+		counterpart := &s.counterparts[payeeShard]
+		issued := counterpart.currentIssued()
+		issued.next += firstNumber
+		issued.sealed, issued.ended = issued.next, issued.next
+		// A shard that has heard of an earlier override with this generation would skip the items below its cursor.
+		counterpart.outboxOffset = max(counterpart.outboxOffset, firstNumber*outboxOffsetsPerChainNumber)
+		s.sendItem(payeeShard, settlementItem{kind: itemFirstNumber, generation: s.generation, sequence: firstNumber})
+	}
+}
+
+// repeatGenerations tells payeeShard again which chains of each generation exist, after it has lost state.
+func (s *Shard) repeatGenerations(payeeShard uint16) {
+	if s.version < op.Version4 {
+		return
+	}
+	issued := s.counterparts[payeeShard].issued
+	for index := 1; index < len(issued); index++ {
+		previous, generation := &issued[index-1], issued[index].generation
+		s.sendItem(payeeShard, settlementItem{kind: itemSuperseded, generation: previous.generation, sequence: previous.next, value: uint32(generation)})
+		if firstNumber := s.counterparts[s.id].findFirstNumber(generation); firstNumber > 0 {
+			s.sendItem(payeeShard, settlementItem{kind: itemFirstNumber, generation: generation, sequence: firstNumber})
+		}
+	}
+}
+
+// findFirstNumber returns the receivedChains.firstNumber of generation, or 0.
+func (p *counterpart) findFirstNumber(generation uint16) uint64 {
+	if index := slices.IndexFunc(p.received, func(received receivedChains) bool { return received.generation == generation }); index >= 0 {
+		return p.received[index].firstNumber
+	}
+	return 0
+}
+
+// isLost reports whether the counterpart has lost the escrow of a chain that it issued.
+func (p *counterpart) isLost(generation uint16, sequence uint64) bool {
+	var announcedGeneration uint16
+	for index := range p.received {
+		received := &p.received[index]
+		if generation < received.successor &&
+			(generation > received.generation || generation == received.generation && sequence >= received.survivorCount) {
+			return true
+		}
+		announcedGeneration = max(announcedGeneration, received.successor)
+	}
+	// A generation that is not announced yet has no lower numbers than the last one that is.
+	return announcedGeneration > 0 && sequence&maxChainNumber < p.findFirstNumber(min(generation, announcedGeneration))
+}
+
+func (s *state) transcodeFirstNumbers(c *codec.Codec) {
+	for _, counterpart := range s.counterparts {
+		for index := range counterpart.received {
+			c.Uint64(&counterpart.received[index].firstNumber)
+		}
+	}
+}
