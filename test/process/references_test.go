@@ -85,15 +85,16 @@ func TestRepeatOfASecondSpellingOfTheOldestReleaseIsADuplicate(t *testing.T) {
 	const second = "deposit bob 200 --reference 127.0"
 	release := clustertest.BuildCommit(t, clustertest.OldestRelease)
 	h := startReleasedCluster(t, release)
-	for _, line := range []string{"deposit alice 100 --reference 127", second} {
+	for _, line := range []string{"deposit alice 100 --reference 127", second, "deposit bob 50 --reference 0127"} {
 		testutil.RequireNoError(t, runExecutable(release, h.Config.Directory, line))
 	}
 	h.restartAfterFullStop(clustertest.BuildExecutable(t))
 	h.waitForLatestVersion()
-	output, violation := h.runCommand(second)
-	if violation != nil && !strings.Contains(output, "conflict") {
-		t.Fatalf("the repeat ended with %v: %s", violation, output)
+	for _, line := range []string{second, "deposit bob 50 --reference 0127", "deposit alice 100 --reference 127"} {
+		h.requireOutput(line, true, "nothing changed")
 	}
-	testutil.RequireEqual(t, "cash", testutil.Must(h.admin.GetAccount(h.ctx, "bob")).Cash, 200)
-	testutil.ExpectBug(t, "K225", violation)
+	for _, line := range []string{"deposit bob 201 --reference 127.0", "deposit bob 200 --reference 127", "deposit carol 200 --reference 127.0"} {
+		h.requireOutput(line, false, "conflict")
+	}
+	testutil.RequireEqual(t, "deposited cash", testutil.Must(h.admin.RunAudit(h.ctx)).Totals.Deposited.Cash, 350)
 }

@@ -91,6 +91,9 @@ func (s *Server) executeWrites(ctx context.Context, writes []pendingWrite) ([]ad
 	if failure := s.claimReferences(ctx, writes, results); failure != nil {
 		return nil, failure
 	}
+	if failure := s.admitExactRepeats(ctx, writes, results); failure != nil {
+		return nil, failure
+	}
 	accepted, indexes := make([]shardRequest, 0, len(writes)), make([]int, 0, len(writes))
 	for index := range writes {
 		if results[index].Code == protocol.CodeOK {
@@ -160,6 +163,26 @@ func (s *Server) checkPaddedReferences(ctx context.Context, writes []pendingWrit
 		}
 	}
 	return s.executeChecks(ctx, checks, indexes, results)
+}
+
+// admitExactRepeats clears the conflict of each write whose account has used exactly its reference. The ledger answers
+// such a write from its record, without an effect. Release 0.2.0 could store two spellings of one number.
+func (s *Server) admitExactRepeats(ctx context.Context, writes []pendingWrite, results []admin.Result) *protocol.Error {
+	var checks []shardRequest
+	var indexes []int
+	for index := range writes {
+		if referenced, isReferenced := writes[index].Operation.(op.Referenced); isReferenced && results[index].Code == protocol.CodeConflict {
+			check := &op.CheckUnusedReference{Account: *referenced.RoutingKey(), Reference: referenced.GetReference()}
+			checks, indexes = append(checks, shardRequest{writes[index].shard, &op.Request{Operation: check}}), append(indexes, index)
+		}
+	}
+	replies, failure := s.executeRequests(ctx, checks)
+	for index, reply := range replies {
+		if refusal := reply.Decode(new(op.Outcome)); refusal != nil && refusal.Reason == protocol.CodeConflict {
+			results[indexes[index]].Code = protocol.CodeOK
+		}
+	}
+	return failure
 }
 
 // executeChecks sets the code of results[indexes[i]] if checks[i] is refused.
