@@ -30,6 +30,9 @@ type GatewaySettings struct {
 	ReplyHold time.Duration `toml:"reply_hold"`
 	// TrustedProxies may begin a connection with a PROXY header, and send HTTP without TLS.
 	TrustedProxies []netip.Prefix `toml:"trusted_proxies"`
+	// ForwardingProxies are trusted proxies too, and put the viewer's address on every connection. Any
+	// other proxy may pass a viewer's own PROXY header or X-Forwarded-For through, so its addresses are ignored.
+	ForwardingProxies []netip.Prefix `toml:"forwarding_proxies,omitempty"`
 	// LedgerRequests limits an account's ledger requests, over WebSocket and HTTP together.
 	LedgerRequests Rate `toml:"ledger_requests"`
 	// SwarmMessages limits an account's logins and its tracker and signalling messages.

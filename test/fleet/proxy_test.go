@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -26,6 +27,8 @@ import (
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/load/cluster"
 	"github.com/novellastream/chunkpay/internal/media/publish/publishtest"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -194,7 +197,9 @@ func deferPortChoice(_, _ string, socket syscall.RawConn) (err error) {
 // the health checks of other tests in this process.
 func TestIdleFloodBehindNginxFailsNoLogin(t *testing.T) {
 	const floodCount, loginCount = 2000, 40
-	p := startPool(t)
+	p := startPoolWith(t, cluster.Options{Configure: func(settings *config.Cluster) {
+		settings.Gateway.ForwardingProxies = []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")} // The recipe prescribes this.
+	}})
 	h := p.startHost(p.reserveAddress(), 1)
 	configuration := strings.Replace(wrapNginxHTTP(readRecipe("nginx.conf")), "events {}", "worker_rlimit_nofile 9000; events { worker_connections 9000; }", 1)
 	p.startProxy(publishtest.RequireProgram(t, "nginx"), configuration, h, h)

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/load/report"
 	"github.com/novellastream/chunkpay/internal/load/workload"
 )
@@ -70,6 +72,12 @@ func startService(t *testing.T, proxy proxyName) *fixture {
 	}
 	f := &fixture{network: createNetwork(t), directory: t.TempDir(), proxy: proxy}
 	f.runCommand("%s init --dir %s --brokers %[3]s,%[3]s,%[3]s --pool 127.0.0.1:%[4]d --origin %[3]s:7080", *executable, f.getClusterDirectory(), serviceHost, publicPort)
+	if proxy != noProxy {
+		// The recipes prescribe this.
+		settings := testutil.Must(config.Load(f.getClusterDirectory()))
+		settings.Gateway.ForwardingProxies = []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}
+		testutil.RequireNoError(t, settings.Save())
+	}
 	for id := 1; id <= 3; id++ {
 		f.brokers = append(f.brokers, f.startChunkpay(f.service, "broker --id %d", id))
 	}

@@ -2,7 +2,6 @@ package conn
 
 import (
 	"errors"
-	"io"
 	"net"
 	"net/netip"
 	"sync/atomic"
@@ -13,8 +12,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
-	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/gateway/gatewaytest"
 	"github.com/novellastream/chunkpay/internal/gateway/telemetry"
 )
 
@@ -46,22 +43,4 @@ func TestFloodFromThousandsOfAddressesFailsNoLogin(t *testing.T) {
 		}
 		testutil.ExpectBug(t, "K32", violation)
 	})
-}
-
-func TestViewerCannotNameItsSourceBeforeTheFirstLogin(t *testing.T) {
-	listener, accepting := startServerFixture(t, func(*config.GatewaySettings) {}).server.listener, gatewaytest.ListenOnLoopback(t)
-	// These are the viewer's own bytes, which a trusted proxy passes through.
-	proxy := testutil.Must(net.Dial("tcp", accepting.Addr().String()))
-	defer proxy.Close()
-	testutil.Must(io.WriteString(proxy, "PROXY TCP4 203.0.113.1 127.0.0.1 1 2\r\n"))
-	accepted := testutil.Must(accepting.AcceptTCP())
-	waitForClientHello(accepted, true)
-	listener.admitConnection(accepted)
-	listener.sources.mutex.Lock()
-	defer listener.sources.mutex.Unlock()
-	var violation error
-	if listener.sources.anonymousCounts[netip.MustParseAddr("203.0.113.1")] > 0 {
-		violation = errors.New("the connection counts under the address that the viewer has chosen")
-	}
-	testutil.ExpectBug(t, "K33", violation)
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -48,10 +49,13 @@ func computeConnectionLimit(configuredLimit, fileLimit int) int {
 // start its handshake. See journal/viewer-budgets.md.
 type limitListener struct {
 	net.Listener
-	metrics        *telemetry.Metrics
-	trustedProxies []netip.Prefix
-	limit          int64
-	openCount      atomic.Int64
+	metrics *telemetry.Metrics
+	logger  *slog.Logger
+	// trustedProxies includes forwardingProxies.
+	trustedProxies, forwardingProxies []netip.Prefix
+	ignoredAddressWarning             sync.Once
+	limit                             int64
+	openCount                         atomic.Int64
 	// handshakePermits has one element for each handshake that is computing. Without it,
 	// a burst of handshakes fills the scheduler's queue, and the goroutines that
 	// serve established connections wait behind them for seconds.
@@ -76,7 +80,7 @@ type limitListener struct {
 func newLimitListener(listener net.Listener, limit int, metrics *telemetry.Metrics, serve func(*acceptedConn)) *limitListener {
 	threadCount := runtime.GOMAXPROCS(0)
 	l := &limitListener{
-		Listener: listener, metrics: metrics, limit: int64(limit), workers: workerPool{serve: serve},
+		Listener: listener, metrics: metrics, logger: slog.Default(), limit: int64(limit), workers: workerPool{serve: serve},
 		handshakePermits: make(chan struct{}, threadCount),
 	}
 	// A handshake starts once those before it have released their permits.
@@ -130,7 +134,8 @@ func (l *limitListener) evictAnonymousConnection(source netip.Addr) bool {
 // admitConnection queues connection for its handshake. At the limit, it replaces a connection
 // without a login, or is reset so that its viewer tries again at once.
 func (l *limitListener) admitConnection(connection net.Conn) {
-	source := findSource(connection.RemoteAddr())
+	address := connection.RemoteAddr()
+	source := findSource(address)
 	if l.openCount.Load() >= l.limit && !l.evictAnonymousConnection(source) {
 		l.metrics.RefusedConnections.Inc()
 		// If this fails, the connection ends with a FIN instead of a reset.
@@ -140,7 +145,7 @@ func (l *limitListener) admitConnection(connection net.Conn) {
 	}
 	l.openCount.Add(1)
 	c := newAcceptedConn(connection, l, source)
-	c.isFromProxy = l.isTrustedProxy(connection.RemoteAddr())
+	c.isFromProxy = containsAddress(l.trustedProxies, address)
 	c.mayHaveProxyHeader = c.isFromProxy
 	if l.isPrivateViewer(c) {
 		l.proxiedQueue.enqueue(c)
@@ -149,7 +154,7 @@ func (l *limitListener) admitConnection(connection net.Conn) {
 	// A header that arrives late leaves its connection counted under the proxy.
 	if viewer := c.readProxyHeader(false); viewer != nil && findSource(viewer) != c.source {
 		// A health check names no viewer, or the proxy itself.
-		c.source = findSource(viewer)
+		c.source = l.selectSource(address, viewer)
 		l.proxiedQueue.enqueue(c)
 	} else if l.isHealthCheck(c) {
 		c.stopPolling()

@@ -18,10 +18,21 @@ const (
 	maxPassThroughCount = 1024
 )
 
-// isTrustedProxy reports whether address may name a viewer's address, and send HTTP without TLS.
-func (l *limitListener) isTrustedProxy(address net.Addr) bool {
+func containsAddress(networks []netip.Prefix, address net.Addr) bool {
 	source := address.(*net.TCPAddr).AddrPort().Addr().Unmap().WithZone("")
-	return slices.ContainsFunc(l.trustedProxies, func(prefix netip.Prefix) bool { return prefix.Contains(source) })
+	return slices.ContainsFunc(networks, func(prefix netip.Prefix) bool { return prefix.Contains(source) })
+}
+
+// selectSource returns the source of a connection from the trusted address proxy, whose first bytes
+// name viewer. Only the operator knows whether those bytes are the proxy's or the viewer's own.
+func (l *limitListener) selectSource(proxy, viewer net.Addr) netip.Addr {
+	if containsAddress(l.forwardingProxies, proxy) {
+		return findSource(viewer)
+	}
+	l.ignoredAddressWarning.Do(func() {
+		l.logger.Warn("viewers' addresses from a proxy are ignored; list it in gateway.forwarding_proxies only if it adds the address to every connection", "proxy", proxy)
+	})
+	return findSource(proxy)
 }
 
 var peekBuffers = sync.Pool{New: func() any { return new([MaxHeaderSize]byte) }}

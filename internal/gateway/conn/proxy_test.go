@@ -1,8 +1,10 @@
 package conn
 
 import (
+	"bufio"
 	"io"
 	"net"
+	"net/http"
 	"net/netip"
 	"runtime"
 	"slices"
@@ -17,11 +19,15 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
+func listLoopbackAsForwardingProxy(settings *config.GatewaySettings) {
+	settings.TrustedProxies, settings.ForwardingProxies = nil, []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}
+}
+
 func TestProxyHeaderNamesTheSourceOfAConnection(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux reads PROXY headers")
 	}
-	f := startServerFixture(t, func(*config.GatewaySettings) {})
+	f := startServerFixture(t, listLoopbackAsForwardingProxy)
 	listener, viewer := f.server.listener, netip.MustParseAddr("203.0.113.7")
 	for _, version := range []byte{1, 2} {
 		header := testutil.Must(proxyproto.HeaderProxyFromAddrs(version, net.TCPAddrFromAddrPort(netip.AddrPortFrom(viewer, 1)), listener.Addr()).Format())
@@ -50,7 +56,7 @@ func TestViewerCannotNameItsSourceThroughAProxyThatAddsNoHeader(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux reads PROXY headers")
 	}
-	f := startServerFixture(t, func(*config.GatewaySettings) {})
+	f := startServerFixture(t, listLoopbackAsForwardingProxy)
 	listener := f.server.listener
 	isBelieved := func(source, input string) bool {
 		accepting := gatewaytest.ListenOnLoopback(t)
@@ -70,6 +76,33 @@ func TestViewerCannotNameItsSourceThroughAProxyThatAddsNoHeader(t *testing.T) {
 	f.JoinSwarm(0, "alice")
 	testutil.RequireEqual(t, "a viewer's header is believed", isBelieved("203.0.113.3", header), false)
 	testutil.RequireEqual(t, "a viewer's X-Forwarded-For is believed", isBelieved("203.0.113.4", request), false)
+}
+
+func TestViewerCannotNameItsSourceBeforeTheFirstLogin(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux reads PROXY headers")
+	}
+	const upgrade = "GET " + protocol.ConnectPath + " HTTP/1.1\r\nHost: pool\r\nUpgrade: websocket\r\nConnection: upgrade\r\n" +
+		"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n"
+	listener := startServerFixture(t, func(*config.GatewaySettings) {}).server.listener
+	// These are the viewer's own bytes, which a trusted proxy passes through.
+	for _, input := range []string{"PROXY TCP4 203.0.113.1 127.0.0.1 1 2\r\n" + upgrade + "\r\n", upgrade + "X-Forwarded-For: 203.0.113.1\r\n\r\n"} {
+		accepting := gatewaytest.ListenOnLoopback(t)
+		proxy := testutil.Must(net.Dial("tcp", accepting.Addr().String()))
+		defer proxy.Close()
+		testutil.Must(io.WriteString(proxy, input))
+		accepted := testutil.Must(accepting.AcceptTCP())
+		waitForClientHello(accepted, true)
+		listener.admitConnection(accepted)
+		// A proxy that does add the address must work without the setting too.
+		response := testutil.Must(http.ReadResponse(bufio.NewReader(proxy), nil))
+		response.Body.Close()
+		testutil.RequireEqual(t, "status", response.StatusCode, http.StatusSwitchingProtocols)
+		listener.sources.mutex.Lock()
+		forgedCount := listener.sources.anonymousCounts[netip.MustParseAddr("203.0.113.1")]
+		listener.sources.mutex.Unlock()
+		testutil.RequireEqual(t, "connections under the address that the viewer has chosen", forgedCount, 0)
+	}
 }
 
 func TestUnusualProxyHeadersDoNotStall(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/config"
@@ -103,9 +104,10 @@ func NewServer(options Options) (*Server, error) {
 		return nil, err
 	}
 	s.ownSocket, _ = listener.(*net.TCPListener)
-	s.listener.trustedProxies = cluster.Gateway.TrustedProxies
+	s.listener.trustedProxies = slices.Concat(cluster.Gateway.TrustedProxies, cluster.Gateway.ForwardingProxies)
+	s.listener.forwardingProxies, s.listener.logger = cluster.Gateway.ForwardingProxies, s.logger
 	s.listener.admission.applyShare = func(share float64) error {
-		return admission.FilterSYNs(s.ownSocket, share, cluster.Gateway.TrustedProxies)
+		return admission.FilterSYNs(s.ownSocket, share, s.listener.trustedProxies)
 	}
 	s.hub.ReadOccupancy = s.readOccupancy
 	s.hub.ScheduleFlush = s.driver.scheduleFlush
