@@ -11,7 +11,9 @@ const MAX_COMPRESSED_BYTES = 2_000_000;
 process.chdir(import.meta.dirname);
 rmSync("dist", { recursive: true, force: true });
 
-execFileSync("go", ["build", "-trimpath", "-ldflags=-s -w", "-o", "dist/chunkpay.wasm", "./wasm"], {
+const { version } = JSON.parse(readFileSync("package.json", "utf8"));
+const linkerFlags = `-ldflags=-s -w -X main.version=${version}`;
+execFileSync("go", ["build", "-trimpath", linkerFlags, "-o", "dist/chunkpay.wasm", "./wasm"], {
   env: { ...process.env, GOOS: "js", GOARCH: "wasm" },
   stdio: "inherit",
 });
@@ -31,6 +33,7 @@ const goTimersPlugin = {
 };
 const common = {
   bundle: true,
+  define: { PACKAGE_VERSION: JSON.stringify(version) },
   format: "esm",
   // The first version with import.meta. Go's module needs Chromium 75, and verification 67.
   target: "chrome64",
@@ -52,7 +55,7 @@ await build({
   format: "iife",
   globalName: "chunkpayLibrary",
   target: "chrome53",
-  define: { "import.meta.url": "undefined" },
+  define: { ...common.define, "import.meta.url": "undefined" },
   minify: true,
 });
 await build({

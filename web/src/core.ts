@@ -183,6 +183,9 @@ export interface PlaybackReport {
   startupMs: number;
 }
 
+/** The build defines it, in the module too. */
+declare const PACKAGE_VERSION: string;
+
 declare const Go: new () => {
   argv: string[];
   importObject: WebAssembly.Imports;
@@ -252,18 +255,29 @@ async function instantiateModule(
 async function startCore(url: string | URL = getDefaultUrl()): Promise<Core> {
   // Go's runtime throws when it is evaluated on a platform that lacks what it needs.
   await import("go-wasm-runtime");
-  const go = new Go();
   // A download also fails if the browser cannot write it to its cache, as when two tabs start together.
-  const instance = await instantiateModule(url, "default", go.importObject).catch((error: unknown) => {
-    if (!(error instanceof TypeError)) throw error;
-    return instantiateModule(url, "no-store", go.importObject);
+  return runModule(url, "default").catch((error: unknown) => {
+    if (error instanceof TypeError) return runModule(url, "no-store");
+    if (error instanceof ReleaseError || error instanceof WebAssembly.LinkError) return runModule(url, "reload");
+    throw error;
   });
+}
+
+/** The module is not of this script's release, as when the browser has cached an earlier one at the same URL. */
+class ReleaseError extends Error {}
+
+async function runModule(url: string | URL, cache: RequestCache): Promise<Core> {
+  const go = new Go();
+  const instance = await instantiateModule(url, cache, go.importObject);
   const callbackName = "__chunkpayCoreReady";
-  go.argv = ["chunkpay", callbackName];
+  go.argv = ["chunkpay", callbackName, PACKAGE_VERSION];
   try {
     return await new Promise<Core>((resolve, reject) => {
-      Reflect.set(globalThis, callbackName, resolve);
-      go.run(instance).then(() => reject(new Error("the WebAssembly module exited")), reject);
+      const refuse = () => reject(new ReleaseError(`${url.toString()} did not start as release ${PACKAGE_VERSION}`));
+      // A module before release 0.5 starts with any script, and passes no version. A later one exits.
+      const acceptCore = (core: Core, version?: string) => (version === PACKAGE_VERSION ? resolve(core) : refuse());
+      Reflect.set(globalThis, callbackName, acceptCore);
+      go.run(instance).then(refuse, reject);
     });
   } finally {
     Reflect.deleteProperty(globalThis, callbackName);

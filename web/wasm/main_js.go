@@ -14,13 +14,21 @@ import (
 	"github.com/novellastream/chunkpay/peer"
 )
 
-// main passes the Core to the global function that its first argument names.
+// version is that of the npm package. web/build.js sets it.
+var version string
+
+// main passes the Core and version to the global function that its first argument names. It
+// exits unless the second is version, since a cache may pair it with the script of another release.
 func main() {
+	if len(os.Args) < 3 || os.Args[2] != version {
+		println("chunkpay.wasm is of release", version, "and the script of another")
+		return
+	}
 	core, _ := exportMethods(map[string]method{
 		"open":    func(arguments []js.Value) (any, error) { return openSession(nil, arguments[0]) },
 		"connect": openConnection, "openSeeder": openSeeder, "inspectWallet": inspectWallet, "drainWallet": drainWallet,
 	})
-	js.Global().Call(os.Args[1], core)
+	js.Global().Call(os.Args[1], core, version)
 	select {}
 }
 
