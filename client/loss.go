@@ -1,6 +1,8 @@
 package client
 
 import (
+	"time"
+
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -25,24 +27,50 @@ func recordCredit(claims []*claim, redeemed *claim, result protocol.RedeemResult
 	}
 }
 
+// forgetRolledBackEarnings resets each explainedEarnings above earned, the Balance.Earned of a reply. A restore
+// or an override has then taken back some of that credit, which would hide as much later credit.
+func (r *redeemer) forgetRolledBackEarnings(claims []*claim, earned int64, now time.Time) {
+	for _, claim := range claims {
+		if claim.explainedEarnings > earned {
+			claim.explainedEarnings = 0
+			r.wallet.markChanged(now)
+		}
+	}
+}
+
 // countPossiblyCredited returns how many of the unredeemed tokens may be part of earned, a Balance.Earned.
 func (c *claim) countPossiblyCredited(earned int64) int {
-	unexplained, tokenValue := earned-c.explainedEarnings, c.computeEarning(1)
-	if unexplained < 0 || tokenValue <= 0 {
+	if c.explainedEarnings > earned {
+		return c.countCoveredTokens(earned, 0)
+	}
+	return c.countCoveredTokens(earned, c.explainedEarnings)
+}
+
+// countCoveredTokens returns how many of the unredeemed tokens the excess of earned over explained pays for.
+func (c *claim) countCoveredTokens(earned, explained int64) int {
+	tokenValue := c.computeEarning(1)
+	if earned == unknownEarnings || tokenValue <= 0 {
 		return c.countUnredeemed()
 	}
-	return int(min(unexplained/tokenValue, int64(c.countUnredeemed())))
+	return int(min(max(earned-explained, 0)/tokenValue, int64(c.countUnredeemed())))
 }
 
 // recordLoss accounts for the unredeemed tokens of a claim that the ledger refused with code, after
 // which Balance.Earned was at most earned. It returns the refusal for Handlers.Refused, or nil.
 func (r *redeemer) recordLoss(claim *claim, code Code, earned int64) *Error {
 	tokenCount, unknownCount := claim.countUnredeemed(), 0
-	// The process that wrote a wallet finalizes no chain below a token that it stored.
-	if tokenCount == 0 || claim.source == SourcePayer || claim.source == SourceWallet && code == CodeAlreadyFinal {
+	switch {
+	case claim.source == SourcePayer:
 		return nil
-	}
-	if code == CodeExpired || code == CodeAlreadyFinal {
+	case code == CodeAlreadyFinal && (claim.redemption.Final || claim.source == SourceWallet):
+		// The process that accepted the tokens finalizes no chain below them. But a restore closes a chain whose
+		// final redemption it has lost, and it may also have taken back other credit, which hides theirs.
+		coveredCount := claim.countCoveredTokens(earned, claim.explainedEarnings)
+		tokenCount, unknownCount = tokenCount-coveredCount, claim.countCoveredTokens(earned, 0)-coveredCount
+	case code == CodeExpired || code == CodeAlreadyFinal:
+		unknownCount = claim.countPossiblyCredited(earned)
+	case code == protocol.CodeChainLost && earned != unknownEarnings:
+		// A payee keeps what it was credited from a chain that only the payer's shard has lost.
 		unknownCount = claim.countPossiblyCredited(earned)
 	}
 	lostCount := tokenCount - unknownCount
@@ -51,8 +79,8 @@ func (r *redeemer) recordLoss(claim *claim, code Code, earned int64) *Error {
 	switch {
 	case lostCount > 0:
 		return protocol.Errorf(code, "%d earned tokens worth %d micro-credits are lost: %s", lostCount, lostCredit, code.Description())
-	case claim.sentEarlier:
-		// Every page that closes after its last frame leaves such a claim, so it is only counted.
+	case unknownCount == 0 || claim.sentEarlier && code == CodeExpired:
+		// Every page that closes after its last frame leaves an expiring claim, so that is only counted.
 		return nil
 	}
 	return protocol.Errorf(code, "%d earned tokens worth %d micro-credits are lost unless they were submitted earlier: %s", unknownCount, unknownCredit, code.Description())

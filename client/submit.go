@@ -74,6 +74,7 @@ func (r *redeemer) submitClaims(claims []*claim, now time.Time) {
 			}
 		}
 		if refusal == nil && reply.HasBalance {
+			r.forgetRolledBackEarnings(heldClaims, reply.Balance.Earned, timing.DoneAt)
 			r.env.recordBalance(BalanceEvent{Timing: timing, Balance: reply.Balance})
 		}
 	})
@@ -116,7 +117,7 @@ func (r *redeemer) completeSubmission(sent *submission, result protocol.RedeemRe
 	}
 	finishedIndex := event.Index
 	var loss *Error
-	if event.Dropped {
+	if event.Dropped || result.Code == CodeAlreadyFinal {
 		finishedIndex, loss = claim.redemption.Index, r.recordLoss(claim, result.Code, earned)
 	}
 	r.reportRedemption(event, loss)

@@ -113,7 +113,8 @@ const NOTICES: Partial<Record<string, string>> = {
   wallet_unavailable: "This browser cannot store a wallet. If it crashes, up to a minute of earnings is lost.",
   unauthenticated: "The gateway refused this account's login, so the video plays from the origin.",
   expired: "Some earnings may have expired, because this browser did not reach the service in time.",
-  chain_lost: "Some earnings were lost when the service was restored from a backup.",
+  already_final: "Some earnings may not have been credited.",
+  chain_lost: "Some earnings may have been lost when the service was restored from a backup.",
 };
 
 /** The status below the video explains these. */

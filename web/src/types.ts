@@ -112,7 +112,7 @@ export interface Statistics {
   earned: number;
   /** Micro-credits of earnings that the ledger refused permanently, as after a restore. */
   lost: number;
-  /** Micro-credits of earnings whose tokens expired offline. They were credited only if their payer submitted them. */
+  /** Micro-credits of earnings that may have been credited before their tokens expired, or before a restore. */
   unknown: number;
 }
 

@@ -1,0 +1,86 @@
+package client
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// earnBeforeRestore returns the wallet of an ended process that was credited 20 tokens, and then accepted 5 on a second chain.
+func (f *fixture) earnBeforeRestore() *MemoryStore {
+	wallet, downloader := new(MemoryStore), f.startClient("downloader")
+	uploader := f.startClient("uploader", withWallet(wallet))
+	f.startPair(downloader, uploader).transferChunks(20)
+	testutil.RequireNoError(f.t, uploader.Flush(f.t.Context()))
+	pair := f.startPair(downloader, uploader)
+	uploader.Disconnect(time.Minute)
+	pair.transferChunks(5)
+	pair.payee.Close()
+	advanceTime(2 * time.Second)
+	uploader.Abort()
+	return wallet
+}
+
+// redeemAfterRestore returns the statistics of a process whose wallet is refused with code, by a ledger
+// in which the account has earned earnedCount tokens.
+func (f *fixture) redeemAfterRestore(wallet *MemoryStore, code Code, earnedCount int64) Stats {
+	f.Update(func() {
+		f.FindBalance(deriveAccount("uploader")).Earned = earnedCount * tokenEarning
+		f.RefuseRedemption = func() Code { return code }
+	})
+	return f.startClient("uploader", withWallet(wallet)).Stats()
+}
+
+func TestOutcomeOfTokensAfterARestore(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		code                                                 Code
+		earnedCount, expectedLostCount, expectedUnknownCount int64
+	}{
+		"a lost chain was not credited":            {protocol.CodeChainLost, 20, 5, 0},
+		"a lost chain was credited in part":        {protocol.CodeChainLost, 22, 3, 2},
+		"a lost chain was credited":                {protocol.CodeChainLost, 25, 0, 5},
+		"all earnings are lost with the chain":     {protocol.CodeChainLost, 0, 5, 0},
+		"some earnings are lost with the chain":    {protocol.CodeChainLost, 15, 0, 5},
+		"the final redemption has survived":        {CodeAlreadyFinal, 25, 0, 0},
+		"the final redemption is lost":             {CodeAlreadyFinal, 20, 0, 5},
+		"all earnings are lost with a final chain": {CodeAlreadyFinal, 0, 5, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulated(t, func(t *testing.T, f *fixture) {
+				stats := f.redeemAfterRestore(f.earnBeforeRestore(), testCase.code, testCase.earnedCount)
+				testutil.RequireEqual(t, "TokensLost", stats.TokensLost, testCase.expectedLostCount)
+				testutil.RequireEqual(t, "TokensUnknown", stats.TokensUnknown, testCase.expectedUnknownCount)
+				testutil.RequireEqual(t, "UnredeemedTokens", stats.UnredeemedTokens, 0)
+			})
+		})
+	}
+}
+
+// A restore takes back 3 tokens, a reply shows that, and the payer then has the wallet's 5 credited before they expire.
+func TestEarningsThatARestoreTookBackHideNoLaterCredit(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		wallet := f.earnBeforeRestore()
+		f.Update(func() {
+			f.FindBalance(deriveAccount("uploader")).Earned -= 3 * tokenEarning
+			f.RefuseRedemption = func() Code { return protocol.CodeUnknownKey }
+		})
+		uploader := f.startClient("uploader", withWallet(wallet))
+		advanceTime(2 * time.Second)
+		uploader.Abort()
+		testutil.RequireEqual(t, "TokensLost", f.redeemAfterRestore(wallet, CodeExpired, 20-3+5).TokensLost, 0)
+	})
+}
+
+// The same, but no reply shows the lower earnings. The ledger's answer is then that for 2 credited tokens without a restore.
+func TestCreditedTokensAreNotLostAfterAnUnseenRestore(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		var violation error
+		if stats := f.redeemAfterRestore(f.earnBeforeRestore(), CodeExpired, 20-3+5); stats.TokensLost > 0 {
+			violation = fmt.Errorf("%d credited tokens are reported as lost", stats.TokensLost)
+		}
+		testutil.ExpectBug(t, "K227", violation)
+	})
+}

@@ -1,0 +1,19 @@
+# K227: after a restore, credited tokens were reported as lost, and lost ones as credited
+
+A review by a model gave the lead. A model reproduced both forms on real processes, with an archive in which one shard ends early, and a wallet that still had the tokens of its last redemption, as that of a closed page does.
+
+| The archive lacks | The ledger | The client reported | Cause |
+| --- | --- | --- | --- |
+| The chain's open | Keeps the credit of 450, and answers `chain_lost` | 450 lost | It took `chain_lost` for a certain loss |
+| The final redemption | Closes the chain with no credit, and answers `already_final` | Nothing | It took `already_final` for the credit of a chain that it had ended |
+
+**Fix.** Both codes now use the comparison of [K3](K3-unknown-earnings.md) with `Balance.Earned`. After `chain_lost`, tokens that its growth could pay for are unknown. After `already_final`, tokens that it cannot pay for are unknown,
+and lost if they exceed all earnings. They are not simply lost, because a restore can take back other credit, which hides theirs. For the same reason, a claim forgets its part of `Balance.Earned` once a reply shows less.
+
+**Cost.** If the restore has lowered the account's earnings, the tokens of a lost chain may be unknown where they were lost.
+
+**What remains.** If no reply shows the lower earnings, 3 tokens taken back and 5 credited look exactly like 2 credited, so 3 are called lost when their chain expires. The replies of both histories are equal, so no rule in the client can
+tell them apart. That needs the generation of the payee's shard in the reply and in the wallet, and clients of 0.4.0 cannot decode a longer reply. Calling every such token unknown would undo K3.
+
+**Tests.** `TestWalletReportsTheOutcomeOfARestore` fails in both forms without the fix. `TestOutcomeOfTokensAfterARestore` and `TestEarningsThatARestoreTookBackHideNoLaterCredit` cover the arithmetic.
+`TestCreditedTokensAreNotLostAfterAnUnseenRestore` is an expected failure.

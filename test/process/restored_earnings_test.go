@@ -1,0 +1,68 @@
+package process_test
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// The archive of one shard ends before a chain's redemption. The wallet still has the tokens, as that of a
+// page does which has closed before the reply.
+func TestWalletReportsTheOutcomeOfARestore(t *testing.T) {
+	t.Parallel()
+	const tokenCount = 5
+	for name, keepsCredit := range map[string]bool{"the open is lost": true, "the redemption is lost": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := startCluster(t)
+			findShard := func(subject string) any { return testutil.Must(h.admin.GetAccount(h.ctx, subject)).Shard }
+			payer := h.connectDevice(h.createAccount(payword.Allowance, ampleFunds), 0)
+			subject := payer.subject
+			for findShard(subject) == findShard(payer.subject) {
+				subject = h.createAccount(payword.Cash, 0)
+			}
+			h.requireOutput("backup", true, "Archived")
+			earlierArchive, shortShard := t.TempDir(), findShard(subject)
+			if keepsCredit {
+				shortShard = findShard(payer.subject)
+			}
+			shardPath := fmt.Sprintf("archive/shard-%04d", shortShard)
+			copyPaths(t, earlierArchive, os.DirFS(h.Config.Directory), shardPath)
+
+			wallet := new(client.MemoryStore)
+			useWallet := func(settings *client.Config) { settings.Wallet = wallet }
+			payee := h.connectDevice(subject, 0, useWallet)
+			paying, earning := payer.NewPayer(client.Candidate{Handle: payee.Handle()}, nil), payee.NewPayee(payer.Account())
+			var commitments []*payword.Commitment
+			h.waitUntil("the chain is open", func() bool { commitments = paying.TakeCommitments(); return len(commitments) > 0 })
+			testutil.RequireNoError(t, earning.AcceptCommitment(commitments[0]))
+			testutil.Must(earning.AcceptPayment(testutil.Must(paying.Pay(tokenCount * payword.ChunkSize))[0]))
+			earning.Close()
+			paying.Close()
+			saved := wallet
+			h.waitUntil("the wallet has the tokens", func() bool {
+				wallet = saved.Clone()
+				return !testutil.Must(client.ValidateWallet(testutil.Must(wallet.Clone().Open())))
+			})
+			testutil.RequireNoError(t, payee.Close(h.ctx))
+			h.waitForSettlement(payer)
+			h.requireOutput("backup", true, "Archived")
+			copyPaths(t, h.Config.Directory, os.DirFS(earlierArchive), shardPath)
+			h.applyToBrokers(h.Kill)
+			h.applyToBrokers(h.WipeDisk)
+			h.requireOutput("restore --accept-data-loss", true, "Restored")
+			h.restartBrokers()
+
+			payee = h.connectDevice(subject, 0, useWallet)
+			err, stats, earned := payee.Flush(h.ctx), payee.Stats(), h.readBalance(payee).Earned
+			testutil.RequireEqual(t, "the ledger has the credit", earned > 0, keepsCredit)
+			if keepsCredit && stats.TokensLost > 0 || !keepsCredit && (stats.TokensLost != tokenCount || err == nil) {
+				t.Errorf("the ledger has credited %d, but Flush returned %v with %d tokens lost and %d unknown", earned, err, stats.TokensLost, stats.TokensUnknown)
+			}
+		})
+	}
+}
