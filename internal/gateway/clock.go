@@ -9,7 +9,6 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/rpc/clusterclock"
-	"github.com/novellastream/chunkpay/internal/rpc/router"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 )
 
@@ -70,7 +69,7 @@ func (s *Server) pollBrokerClocks(ctx context.Context, brokers []wire.BrokerAddr
 	for _, index := range rand.Perm(len(brokers))[:min(len(brokers), maxPolledBrokerCount)] {
 		calls.Go(func() {
 			var answer wire.ControlAnswer[time.Time]
-			err := s.control.network.CallBroker(ctx, router.ResolveBroker(s.control.cluster, brokers[index]), wire.MethodReadAgreedTime, struct{}{}, &answer)
+			err := s.control.network.CallBroker(ctx, s.router.ResolveBroker(brokers[index]), wire.MethodReadAgreedTime, struct{}{}, &answer)
 			if err == nil && answer.Failure == nil {
 				mutex.Lock()
 				defer mutex.Unlock()

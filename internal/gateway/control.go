@@ -15,7 +15,6 @@ import (
 	"github.com/novellastream/chunkpay/internal/gateway/hub"
 	"github.com/novellastream/chunkpay/internal/rpc/delivery"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
-	"github.com/novellastream/chunkpay/internal/rpc/router"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -45,7 +44,7 @@ func callBroker[Result any](ctx context.Context, s *Server, listOrder func(broke
 	defer cancel()
 	for _, index := range listOrder(len(metadata.Brokers)) {
 		var answer wire.ControlAnswer[Result]
-		err := s.control.network.CallBroker(ctx, router.ResolveBroker(s.control.cluster, metadata.Brokers[index]), method, argument, &answer)
+		err := s.control.network.CallBroker(ctx, s.router.ResolveBroker(metadata.Brokers[index]), method, argument, &answer)
 		if errors.Is(err, mtls.ErrNotSent) {
 			continue
 		}

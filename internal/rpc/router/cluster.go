@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"github.com/novellastream/chunkpay/internal/base/reload"
 	"github.com/novellastream/chunkpay/internal/config"
@@ -28,12 +29,15 @@ func Connect(cluster *config.Cluster, network *mtls.Network, options Options) *R
 		return network.DialBroker(ctx, config.Node{ID: id.(uint16), Address: address}, wire.BatchProtocol)
 	}
 	// listed is the configuration whose addresses take precedence. followBrokers and followRestore run under Router.metadataMutex.
-	listed, listedRestore := cluster, cluster.Restore
+	var listed atomic.Pointer[config.Cluster]
+	listed.Store(cluster)
+	listedRestore := cluster.Restore
+	options.resolveBroker = func(broker wire.BrokerAddress) config.Node { return ResolveBroker(listed.Load(), broker) }
 	options.followBrokers = func(r *Router, brokers []wire.BrokerAddress) {
 		network.SetBrokerAddresses(brokers)
 		var addresses []string
 		for _, broker := range brokers {
-			node := ResolveBroker(listed, broker)
+			node := options.resolveBroker(broker)
 			brokerIDs.Store(node.Address, node.ID)
 			addresses = append(addresses, node.Address)
 		}
@@ -53,12 +57,18 @@ func Connect(cluster *config.Cluster, network *mtls.Network, options Options) *R
 				for _, node := range loaded.Brokers {
 					brokers = append(brokers, wire.BrokerAddress{ID: node.ID, Address: node.Address})
 				}
-				listed, listedRestore = loaded, loaded.Restore
+				listed.Store(loaded)
+				listedRestore = loaded.Restore
 				options.followBrokers(r, brokers)
 			}
 		}
 	}
 	return New(options)
+}
+
+// ResolveBroker returns the node that r, which must come from Connect, dials for broker.
+func (r *Router) ResolveBroker(broker wire.BrokerAddress) config.Node {
+	return r.options.resolveBroker(broker)
 }
 
 // FollowConfiguration returns the configuration file of a gateway, the only node that keeps running

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/rpc/pacing"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
@@ -69,6 +70,8 @@ type Options struct {
 
 	// followBrokers, if set, receives the broker list of each new metadata.
 	followBrokers func(*Router, []wire.BrokerAddress)
+	// resolveBroker implements Router.ResolveBroker.
+	resolveBroker func(wire.BrokerAddress) config.Node
 	// getGenerations, if set, returns Restore.Generation and OverrideGeneration of the node's configuration.
 	getGenerations func() (restore, override uint16)
 	// followRestore, if set, is called before each choice of the metadata.
