@@ -7,10 +7,14 @@ that the header declared as stuffing. ffmpeg decoded 5 foreign frames through `w
 
 **Cause.** In CBC, the IV sets the first 16 bytes of the plaintext. The segments were verified, but not what the player did with them.
 
-**Fix.** `watch` and the page refuse a stitched playlist with a key for whole segments unless a signed playlist has one too. They read the signed playlists from the title's directory, and only when they meet such a key.
+The [final fix](#the-final-fix) is at the end. Three narrower ones came first, and none of their code is left.
+
+## Earlier fixes
+
+**First fix.** `watch` and the page refuse a stitched playlist with a key for whole segments unless a signed playlist has one too. They read the signed playlists from the title's directory, and only when they meet such a key.
 A `SAMPLE-AES` key without a DRM format counts too, since video.js applies it to whole segments.
 
-**What remains.** The manifest records nothing about keys, and a public one must not reveal them.
+**What remained.** The manifest records nothing about keys, and a public one must not reveal them.
 
 - For an encrypted title, the stitcher is still trusted with keys. Allowing only the signed IVs was considered, and is not enough: the stitcher can search for a key that yields a TS header, about 2^40 trials
   once, and then for one key for each byte of its video. Allowing only the signed key URI would refuse the stitchers that give each viewer their own. A full fix needs a signed commitment to each key, which published titles lack,
@@ -39,3 +43,28 @@ A missing or forbidden playlist admits a key only if all media playlists are so,
 This refuses three things that 0.4.0 played: an encrypted advert with byte ranges in a clear title, DRM keys that only the stitcher declares, and an encrypted title whose directory serves only its clear playlists or answers with a status such as 400.
 A title whose playlists are not served costs one request for each of them per stitched playlist with a key.
 `TestKeyOfAnAdvertCannotCoverAByteRange`, `TestStitcherCannotAddAKeyToAClearTitle`, whose DRM case expected status 200 before, `TestOutageDoesNotAdmitAFalseKey` and `TestMissingOrRewrittenPlaylistOfAClearTitleDoesNotAdmitAKey` failed without the change. The tester's three scripts pass.
+
+## The final fix
+
+The earlier fixes asked whether the title may have a key, and then gave the player the stitcher's tags. Now a player gets no key tag of the stitcher at all.
+
+**Rule.** The encrypted segments of a stitched playlist must be a subsequence of one signed playlist, with its ranges and init sections. `watch` and the page write the signed key tags for them, with explicit IVs,
+and with the stitcher's first URI for each signed URI. They also write each `EXTINF`, range and init section anew, and omit the tags that players combine with keys in different ways. The playlist must have `EXT-X-ENDLIST`, since each reload could repeat a segment.
+Any other key refuses the playlist, and so does any failure to read and verify the signed one. The one exception is a playlist that an advert host serves, which can show any video without a key.
+
+**Why it is safe.** What a player decrypts is a part of what it would decrypt in the unstitched title, with the same method, IVs and grouping under keys. The stitcher still chooses the bytes of each key, as a key server does ([K34](K34-unverifiable-requests.md)).
+A false key gives noise, and each further chosen byte multiplies the search for it by 256. Nothing depends on how a player reads the stitcher's key tags, because it never sees them.
+A DRM key without an IV gets none. ffmpeg then takes the media sequence number, so that tag is omitted too.
+
+**Key tables.** A CDN that stitches in place serves no signed playlist, and keys for each viewer would have stopped there. So `publish` writes the encrypted segments of each playlist into `chunkpay.pages/`, without the keys' URIs and without queries.
+A table is a listed file in the syntax of a playlist, so it needs neither a new version of the manifest nor a second parser. A manifest without tables falls back on its playlists, which must match their hashes.
+
+**Rejected.** Comparing the stitcher's tags with the signed ones would again depend on the players' parsers, and would refuse a stitcher that forgets explicit IVs, which now plays. Allowing each segment once in any order
+lets a stitcher alternate between two keys, each of which ffmpeg then loads again. Checking the key itself needs a hook that players do not offer, and `publish` often lacks the key.
+
+**Cost.** These played in 0.4.0 and are refused: encrypted adverts, a DRM system that only the stitcher declares, reordered encrypted segments, an encrypted playlist that is still growing, `urn:mpeg:dash:sea`, and an encrypted title of an earlier release whose directory
+rewrites or withholds its playlists. The changelog has the step for each. An encrypted rendition loads its table before it plays, and a refusal loads all tables. The page's download grew by 1,528 bytes.
+
+**Tests.** `internal/media/playlist/testdata/keys.txt` has 15 cases with their exact output, which both implementations run. `TestStitcherChoosesOnlyTheKeyURIOfAnEncryptedTitle`, `TestStitcherCannotGiveAnAdvertAKey` and
+`TestMissingOrRewrittenPlaylistOfAClearTitleDoesNotAdmitAKey` cover the three remainders in `watch`, and fail without the change. In `web/test/stitched-keys.test.js`, hls.js, Shaka and video.js play an encrypted title around a clear advert although the stitcher gives false IVs.
+`web/test/keys.test.js` checks 20,000 seeded playlists against the parser of hls.js. With ffmpeg, each of the three remainders gave 15 foreign frames before the change, and none after it. No real DRM system was run.

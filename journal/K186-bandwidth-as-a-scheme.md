@@ -17,4 +17,4 @@ Seven templates that hide a host behind dot segments did not work in ffmpeg 5.1.
 The tester's script passes.
 
 A tester (a model) showed that the refusal of `<` stopped an honest playlist with `#EXTINF:1.0,<untitled>`, which 0.4.0 played. It now becomes `%3C`, as in a page.
-`TestRestrictedPlaylistHasNoMarkup` replaces the case of the MPD inside a tag, with the same input, and failed before. The tester's script passes.
+`TestRestrictedPlaylistHasNoMarkup` replaces the case of the MPD inside a tag, with the same input, and failed before. That case also still goes through `watch`, which must serve no markup. The tester's script passes.

@@ -19,7 +19,7 @@ A tester (a model) found two faults in the page's part of [K176](K176-false-key.
 - Refused playlists admit a key only if the directory serves no media playlist and no MPD. A refused premium playlist is requested again with the viewer's entitlement, since it may be the only encrypted one.
   Unlike `watch`, a page counts every status from 400 to 499 but 408 and 429 as a refusal, as it does elsewhere. It also keeps that verdict, because a refusal without CORS headers takes 1.75 s of retries to recognize.
 
-**What remains** is K176: encrypted titles, titles whose playlists are not served, and false keys on whole advert files. By its source, video.js also keeps the key of a segment when a reloaded live playlist gives its number to another URI.
+**What remained** was K176, whose [final fix](K176-false-key.md#the-final-fix) has since replaced this rule and its tests: encrypted titles, titles whose playlists are not served, and false keys on whole advert files. By its source, video.js also keeps the key of a segment when a reloaded live playlist gives its number to another URI.
 That was not run. It needs an advert host, with which K176 already allows any video.
 
 **Cost.** A page refuses what 0.4.0 played: an encrypted advert of a clear title with byte ranges or with a variable for its host, DRM keys that only the stitcher declares, and an encrypted title whose directory serves only its clear playlists.

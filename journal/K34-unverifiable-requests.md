@@ -8,8 +8,8 @@ Found in a review by a model.
 title is signed, so no hash of it exists. A key may differ for each viewer, and a public manifest must not depend on it.
 
 **Fix.** [K36](K36-page-played-unlisted-files.md) closes the part that can be closed. A CDN can no longer pass its own bytes off as an advert, nor
-make Shaka choose native playback. With signed playlists, a wrong key turns verified ciphertext into noise, and not into a chosen picture. A stitcher also chooses the IVs
-and the order, which is [K176](K176-false-key.md). The promises now name what remains.
+make Shaka choose native playback. With signed playlists, a wrong key turns verified ciphertext into noise, and not into a chosen picture. A stitcher also chose the IVs
+and the order, which was [K176](K176-false-key.md). The promises now name what remains.
 
 **Rejected.** A service worker does not see the requests of an AirPlay receiver. Refusing native playback would leave iPhones before iOS 17.1 with no
 player. The adapter of video.js could set `overrideNative` in Safari, but that would end AirPlay and FairPlay for pages that have them today, and no Safari is at hand to test it.

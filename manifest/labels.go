@@ -12,6 +12,16 @@ import (
 // BaseLabelPrefix starts the name of a label that holds a base URL.
 const BaseLabelPrefix = "base:"
 
+// KeyTablePrefix starts the path of each key table, which is a file of an auxiliary track. It holds what
+// an HLS playlist says about its encrypted segments, for viewers whose CDN rewrites or withholds that playlist.
+const KeyTablePrefix = PageDirectory + "/keys-"
+
+// FormatKeyTablePrefix returns the start of the path of the key table for the track with trackIndex,
+// which is -1 for a playlist without a track.
+func FormatKeyTablePrefix(trackIndex int) string {
+	return KeyTablePrefix + strconv.Itoa(trackIndex) + "-"
+}
+
 // FormatRepresentationName returns the name of the track of a DASH Representation.
 // If an HLS track already holds its chunks, a track has this name only if the
 // Representation is premium, and it is a label.

@@ -53,7 +53,7 @@ export function removeUnlistedInterstitials(
 }
 
 /** Whether every player resolves `uri`, in the playlist at `url`, to one of `advertHosts`. */
-export function isOnAdvertHost(uri: string, url: string, advertHosts: string[]): boolean {
+function isOnAdvertHost(uri: string, url: string, advertHosts: string[]): boolean {
   try {
     return PLAIN_URI_PATTERN.test(uri) && advertHosts.includes(new URL(uri, url).host);
   } catch {

@@ -1,119 +1,218 @@
-// The IV of a false key sets the first 16 bytes of each segment, from which the server of unsigned playlists can compose
-// any video. So it may name only a kind of key that the title's own playlists have, or a key for whole advert files.
-// `watch` has the same rule.
-import type { Cdn } from "./cdn.js";
-import { ManifestUnavailableError, OriginError } from "./errors.js";
-import { decodeText, type Manifest, ROOT_PATH } from "./manifest.js";
+// In CBC, the IV sets 16 bytes of the plaintext, so whoever writes key tags can compose any video from verified bytes.
+// A player therefore gets no key tag of a stitcher. The encrypted segments must be a subsequence of one signed playlist,
+// whose key tags are written for them with one URI of the stitcher for each signed URI. That leaves the stitcher only the
+// choice of the keys, which a key server has too. internal/media/playlist/keys.go has the same rule.
+import { describeUri } from "./errors.js";
+import { ChunkpayError } from "./types.js";
 
-/** A playlist of the title with a level admits the lower ones too. A player applies a key of the level `segment` itself. */
-export const KEY_LEVELS = { none: 0, drm: 1, segment: 2 };
+const IDENTITY_FORMAT = '"identity"';
+const ATTRIBUTE_PATTERN = /([\w.-]+)=("[^"]*"|[^",\s]*)/g;
+/** These tags are written anew or omitted, because players combine them with keys in different ways. */
+const REPLACED_TAG_PATTERN = /EXTINF|EXT-X-(KEY|MAP|BYTERANGE|MEDIA-SEQUENCE|SKIP|PART|PRELOAD-HINT|STREAM-INF)/;
 
-const END_OF_KEY = "#EXT-X-KEY:METHOD=NONE";
-const ATTRIBUTE_LIST_PATTERN = /^#[\w-]+:(?:\s*[\w-]+=(?:"[^"]*"|[^",\s]*)(?:,|$))*$/;
-const ATTRIBUTE_PATTERN = /[\w-]+=(?:"[^"]*"|[^",\s]*)/g;
-/** With any other format, video.js applies a SAMPLE-AES key to whole segments. */
-const DRM_FORMAT_PATTERN =
-  /^KEYFORMAT="(com\.apple\.streamingkeydelivery|com\.microsoft\.playready|urn:uuid:edef8ba9-79d6-4ace-a3c8-27dcd51d21ed)"$/;
-/** The tags other than these that have a URI are removed by filterResponse, or name nothing that a key applies to. */
-const MEDIA_TAG_PATTERN = /^#EXT-X-(?:MAP|PART|PRELOAD-HINT)(?![\w-])/;
-/** Captures the integer part of the duration, its fraction and the title. */
-const EXTINF_PATTERN = /^#EXTINF:\s*(\d*)(\.\d+)?[^,]*,?(.*)/;
-const EMPTY_SEGMENT = { hasKey: false, hasRange: false, hasOtherPart: false };
-
-/** Returns the highest of KEY_LEVELS that a player might find in a playlist or an MPD. */
-export function getKeyLevel(text: string): number {
-  if (text.includes("urn:mpeg:dash:sea")) return KEY_LEVELS.segment;
-  return text.split(/[\r\n]/).reduce((level, line) => Math.max(level, getLineKeyLevel(line.trim())), KEY_LEVELS.none);
+/** A key tag. Its fields are as written, with quotes. */
+interface Key {
+  format: string;
+  uri: string;
+  /** All but the URI. */
+  attributes: string;
+  /** Whether the IV is the media sequence number. */
+  needsIv: boolean;
 }
 
-function getLineKeyLevel(line: string): number {
-  if (!line.includes("EXT-X-KEY")) return KEY_LEVELS.none;
-  const getAttribute = (name: string) => (line.startsWith("#EXT-X-KEY:") && findAttribute(line, name)) || "";
-  if (getAttribute("METHOD") === "METHOD=NONE") return KEY_LEVELS.none;
-  const isDrm =
-    getAttribute("METHOD").startsWith("METHOD=SAMPLE-AES") && DRM_FORMAT_PATTERN.test(getAttribute("KEYFORMAT"));
-  return isDrm ? KEY_LEVELS.drm : KEY_LEVELS.segment;
+/** A segment or an init section, with the keys that are in effect for it. */
+interface Media {
+  url: URL;
+  /** Identifies what `url` names. */
+  file: string;
+  /** "LENGTH@OFFSET", or empty for the whole file. */
+  range: string;
+  duration: string;
+  keys: Key[];
+  sequenceNumber: number;
+  init?: Media;
 }
 
-/** Returns the attribute `name` of a tag as "NAME=value", or undefined if players might read it differently. */
-function findAttribute(line: string, name: string): string | undefined {
-  if (!ATTRIBUTE_LIST_PATTERN.test(line) || line.split(`${name}=`).length !== 2) return undefined;
-  return line.match(ATTRIBUTE_PATTERN)?.find((attribute) => attribute.startsWith(`${name}=`));
+/** The segments of an HLS playlist, and its other lines. */
+export type KeyedPlaylist = (Media | string)[];
+
+/** Returns lines that no player divides further. hls.js would end one at U+2028 and U+2029. */
+function splitLines(text: string): string[] {
+  const lines = text.replace(/[\u2028\u2029]/g, encodeURIComponent).split(/[\r\n]/);
+  return lines.map((line) => line.trim()).filter((line) => line !== "");
 }
 
-/**
- * Returns an HLS playlist in a form in which every player finds the same lines, if its keys apply only to whole files
- * whose URIs pass `isAdvert`. Otherwise it returns undefined.
- */
-export function confineKeysToAdverts(text: string, isAdvert: (uri: string) => boolean): string | undefined {
-  if (!/^\s*#EXTM3U/.test(text)) return undefined;
-  const lines = normalizeLines(text);
-  let [isKeyActive, hasAdvert] = [false, false];
-  // Shaka applies a key to the earlier parts of its segment, and to a later init section of it despite END_OF_KEY.
-  let segment = { ...EMPTY_SEGMENT };
-  for (const line of lines) {
-    if (line === END_OF_KEY) isKeyActive = false;
-    else if (line.includes("EXT-X-KEY")) isKeyActive = segment.hasKey = true;
-    segment.hasRange ||= line.startsWith("#EXT-X-BYTERANGE");
-    const isTag = line.startsWith("#");
-    if (!isTag || MEDIA_TAG_PATTERN.test(line)) {
-      const uri = isTag ? findAttribute(line, "URI")?.match(/^URI="(.*)"$/)?.[1] : line;
-      const isRange = segment.hasRange || (isTag && line.includes("BYTERANGE"));
-      if (uri && !isRange && isAdvert(uri)) hasAdvert = true;
-      else if (isKeyActive || (isTag && segment.hasKey)) return undefined;
-      else segment.hasOtherPart ||= isTag && !line.startsWith("#EXT-X-MAP:");
-    }
-    if (segment.hasKey && segment.hasOtherPart) return undefined;
-    if (!isTag) segment = { ...EMPTY_SEGMENT };
+function parseAttributes(line: string): Map<string, string> {
+  const attributes = new Map<string, string>();
+  line.replace(ATTRIBUTE_PATTERN, (match, name: string, value: string) => (attributes.set(name, value), match));
+  return attributes;
+}
+
+function getValue(line: string, name: string): string {
+  return parseAttributes(line).get(name)?.replace(/"/g, "") ?? "";
+}
+
+/** Adds the variables that the playlist at `url` defines to `variables`, which thus holds those that a later one imports. */
+export function defineVariables(text: string, url: string, variables: Map<string, string>): void {
+  for (const line of text.match(/#EXT-X-DEFINE:.*/g) ?? []) {
+    const parameter = getValue(line, "QUERYPARAM");
+    const value = parameter ? new URL(url).searchParams.get(parameter) : getValue(line, "VALUE");
+    if (value !== null) variables.set(parameter || getValue(line, "NAME"), value);
   }
-  // Without the final line break, hls.js would take the title of a last EXTINF for a URI.
-  return hasAdvert ? `${lines.join("\n")}\n` : undefined;
 }
 
-/** hls.js finds a URI or a tag after U+2028, U+2029 or a malformed duration, and Shaka takes an indented tag for a URI. */
-function normalizeLines(text: string): string[] {
-  const formatExtinf = (_: string, integer: string, fraction = "", title = "") =>
-    `#EXTINF:${integer || 0}${fraction},${title}`;
-  return text
-    .replace(/[\u2028\u2029]/g, encodeURIComponent)
-    .split(/[\r\n]/)
-    .map((line) => line.trim().replace(EXTINF_PATTERN, formatExtinf))
-    .map((line) => (line.startsWith("#EXT-X-KEY:") && getLineKeyLevel(line) === KEY_LEVELS.none ? END_OF_KEY : line))
-    .filter((line) => line !== "");
-}
-
-/**
- * Resolves to the level that the playlists in the title's directory admit. It stops at `requiredLevel`.
- * They are not verified, because a CDN that alters them could also withhold them.
- */
-export async function findTitleKeyLevel(manifest: Manifest, cdn: Cdn, requiredLevel: number): Promise<number> {
-  const paths = [...(await manifest.listPlaylistPaths())];
-  let [level, hasMediaPlaylist] = [KEY_LEVELS.none, false];
-  // The first playlist is enough for most encrypted titles.
-  for (const batch of [paths.slice(0, 1), paths.slice(1)]) {
-    for (const text of await Promise.all(batch.map((path) => fetchPlaylist(manifest, cdn, path)))) {
-      const hasDrm = /ContentProtection|#EXT-X-SESSION-KEY:/.test(text);
-      level = Math.max(level, getKeyLevel(text), hasDrm ? KEY_LEVELS.drm : KEY_LEVELS.none);
-      hasMediaPlaylist ||= /#EXTINF:|<(\w+:)?MPD\b/.test(text);
+/** Finds the keys of each segment. `identifyFile` returns equal strings only for URLs of the same file. */
+export function listKeys(
+  text: string,
+  playlistUrl: string,
+  identifyFile: (url: URL) => string,
+  variables = new Map<string, string>(),
+): KeyedPlaylist {
+  defineVariables(text, playlistUrl, variables);
+  const locateMedia = (uri: string) => {
+    const expanded = uri.replace(/\{\$([\w-]+)\}/g, (match, name: string) => variables.get(name) ?? match);
+    // No variable may remain, since the player would request another URL than the one that has been identified.
+    const url = new URL(expanded.replace(/\{\$/g, "%7B$$"), playlistUrl);
+    return { url, file: identifyFile(url) };
+  };
+  let rangeEnd = 0;
+  const parseRange = (value: string, defaultOffset: number) => {
+    const [, size, offset = defaultOffset] = /(\d+)(?:@(\d+))?/.exec(value) ?? [];
+    return size ? `${Number(size)}@${Number(offset)}` : "";
+  };
+  const next: Omit<Media, "url" | "file"> = { range: "", duration: "0", keys: [], sequenceNumber: 0 };
+  return splitLines(text).map((line) => {
+    if (!line.startsWith("#")) {
+      const segment = { ...next, ...locateMedia(line) };
+      rangeEnd = next.range.split("@").reduce((sum, part) => sum + Number(part), 0);
+      [next.range, next.sequenceNumber] = ["", next.sequenceNumber + 1];
+      return segment;
     }
-    if (level >= requiredLevel) return level;
-  }
-  // Some CDNs serve media playlists only through a stitcher, and their encrypted titles must play.
-  return hasMediaPlaylist ? level : KEY_LEVELS.segment;
+    const [tag, value = ""] = line.split(":");
+    if (tag === "#EXTINF") next.duration = /\d*\.?\d+/.exec(value)?.[0] ?? "0";
+    if (tag === "#EXT-X-BYTERANGE") next.range = parseRange(value, rangeEnd);
+    if (tag === "#EXT-X-MEDIA-SEQUENCE") next.sequenceNumber = Number(value) || 0;
+    if (tag === "#EXT-X-KEY") next.keys = addKey(next.keys, line);
+    if (tag === "#EXT-X-MAP") {
+      const range = parseRange(getValue(line, "BYTERANGE"), 0);
+      next.init = { ...next, ...locateMedia(getValue(line, "URI")), range, init: undefined };
+    }
+    return line;
+  });
 }
 
-/** Resolves to "" only if the CDN refuses the playlist `path`. Any other failure rejects. */
-async function fetchPlaylist(manifest: Manifest, cdn: Cdn, path: string, isPremium = false): Promise<string> {
-  try {
-    return decodeText(await cdn.fetchManifestFile(path.split("/").map(encodeURIComponent).join("/"), false, isPremium));
-  } catch (error) {
-    if (!(error instanceof OriginError)) throw error;
-    if (error instanceof ManifestUnavailableError) {
-      if (error.status !== 0) throw error;
-      // A refusal without CORS headers also has status 0. In an outage, this request fails too.
-      await cdn.fetchManifestFile(ROOT_PATH, true);
+/** Returns the keys that are in effect after the tag `line`. A key replaces only that of its own format. */
+function addKey(keys: Key[], line: string): Key[] {
+  const values = parseAttributes(line);
+  const [method = "", format = IDENTITY_FORMAT, uri = ""] = ["METHOD", "KEYFORMAT", "URI"].map((name) =>
+    values.get(name),
+  );
+  if (method === "NONE") return [];
+  values.delete("URI");
+  const attributes = Array.from(values, (attribute) => attribute.join("=")).join();
+  // A DRM system has the IV in the licence or the media, and GCM has it in the segment.
+  const needsIv =
+    !values.has("IV") && method !== "AES-256-GCM" && (format === IDENTITY_FORMAT || method.startsWith("AES-"));
+  return [...keys.filter((key) => key.format !== format), { format, uri, attributes, needsIv }];
+}
+
+export function listEncrypted(playlist: KeyedPlaylist): Media[] {
+  return playlist.filter((item) => typeof item !== "string").filter(({ keys }) => keys.length > 0);
+}
+
+/** Returns `text` without the lines in which a player might find a key tag. */
+export function removeKeys(text: string): string {
+  return formatLines(splitLines(text).filter((line) => !line.includes("EXT-X-KEY")));
+}
+
+/** Returns `stitched` with the key tags of `signed`, or undefined if that does not encrypt its first encrypted segment. */
+export function applySignedKeys(stitched: KeyedPlaylist, signed: KeyedPlaylist): string | undefined {
+  const [writer, candidates] = [new KeyWriter(), listEncrypted(signed)];
+  let nextIndex = 0;
+  for (const item of stitched) {
+    if (typeof item === "string") {
+      if (!REPLACED_TAG_PATTERN.test(item)) writer.lines.push(item);
+    } else if (item.keys.length === 0) writer.writeSegment(item, undefined);
+    else {
+      const isFirst = nextIndex === 0;
+      while (nextIndex < candidates.length && !isSameMedia(item, candidates[nextIndex])) nextIndex++;
+      const original = candidates[nextIndex++];
+      if (!original && isFirst) return undefined;
+      // Each reload of a playlist could repeat a segment with another key.
+      if (isFirst && !stitched.includes("#EXT-X-ENDLIST")) refuseKey(item, "its playlist has no #EXT-X-ENDLIST");
+      if (!original) refuseKey(item, "is not a later encrypted segment of the signed playlist");
+      const added = item.keys.find((key) => !findKey(original.keys, key));
+      if (added) refuseKey(item, `the signed playlist does not give it KEYFORMAT=${added.format}`);
+      if ([...original.keys, ...(original.init?.keys ?? [])].some(({ attributes }) => attributes.includes("{$")))
+        refuseKey(item, "the signed key has a variable outside its URI");
+      writer.writeSegment(item, original);
     }
-    // A CDN may guard the whole directory of a premium rendition, which may be the only encrypted one.
-    return !isPremium && manifest.isPremiumTrack(path) ? fetchPlaylist(manifest, cdn, path, true) : "";
   }
+  return formatLines(writer.lines);
+}
+
+export function refuseKey({ url }: Media, reason: string): never {
+  throw new ChunkpayError("not_listed", `${describeUri(url.href)} has a key, but ${reason}`);
+}
+
+function formatLines(lines: string[]): string {
+  return `${lines.join("\n")}\n`;
+}
+
+function findKey(keys: Key[], { format }: Key): Key | undefined {
+  return keys.find((key) => key.format === format);
+}
+
+function isSameMedia(left: Media | undefined, right: Media | undefined): boolean {
+  if (!left || !right) return left === right;
+  return left.file === right.file && left.range === right.range && isSameMedia(left.init, right.init);
+}
+
+/** Writes segments in a form in which all players apply the same keys to the same bytes. */
+class KeyWriter {
+  readonly lines: string[] = [];
+  /** The stitcher's first URI for each signed format and URI. */
+  readonly #uris = new Map<string, string>();
+  /** These are in effect at the end of `lines`. */
+  #keys: Key[] = [];
+  #init: Media | undefined;
+  #initKeys: Key[] = [];
+
+  /** Writes a stitched segment with the keys of `original`. */
+  writeSegment(segment: Media, original: Media | undefined): void {
+    const { init, duration, range, url } = segment;
+    const keys = this.#mergeKeys(segment, original);
+    const initKeys = init ? this.#mergeKeys(init, original?.init) : [];
+    if (init && (init !== this.#init || !areSameKeys(initKeys, this.#initKeys))) {
+      // Shaka looks for the keys of an init section only among the tags of its first segment.
+      this.#writeKeys(initKeys);
+      this.lines.push(`#EXT-X-MAP:URI="${init.url.href}"${init.range && `,BYTERANGE="${init.range}"`}`);
+      [this.#init, this.#initKeys] = [init, initKeys];
+    }
+    if (!areSameKeys(keys, this.#keys)) this.#writeKeys(keys);
+    this.lines.push(`#EXTINF:${duration},`, ...(range ? [`#EXT-X-BYTERANGE:${range}`] : []), url.href);
+  }
+
+  /** Returns the keys of `original` in the formats that `stitched` has, with the stitcher's URIs and explicit IVs. */
+  #mergeKeys(stitched: Media, original: Media | undefined): Key[] {
+    const iv = `,IV=0x${original?.sequenceNumber.toString(16).padStart(32, "0")}`;
+    const keys = original?.keys.filter((key) => findKey(stitched.keys, key)) ?? [];
+    return keys.map((key) => {
+      const name = `${key.format}\n${key.uri}`;
+      const uri = this.#uris.get(name) || findKey(stitched.keys, key)?.uri || '""';
+      this.#uris.set(name, uri);
+      return { ...key, uri, attributes: key.attributes + (key.needsIv ? iv : "") };
+    });
+  }
+
+  #writeKeys(keys: Key[]): void {
+    if (this.#keys.some((key) => !findKey(keys, key))) this.lines.push("#EXT-X-KEY:METHOD=NONE");
+    // The URI is last, since some players search the whole line for an attribute.
+    for (const { attributes, uri } of keys) this.lines.push(`#EXT-X-KEY:${attributes},URI=${uri}`);
+    this.#keys = keys;
+  }
+}
+
+function areSameKeys(left: Key[], right: Key[]): boolean {
+  return JSON.stringify(left) === JSON.stringify(right);
 }

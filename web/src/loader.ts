@@ -6,8 +6,7 @@ import { Cdn } from "./cdn.js";
 import type { Bytes } from "./crypto.js";
 import { EntitlementHolder, EXPIRY_MARGIN_MS } from "./entitlement.js";
 import { convertError, describeUri, ManifestUnavailableError, OriginError } from "./errors.js";
-import { filterResponse, isOnAdvertHost } from "./interstitials.js";
-import { confineKeysToAdverts, findTitleKeyLevel, getKeyLevel, KEY_LEVELS } from "./keys.js";
+import { filterResponse } from "./interstitials.js";
 import { listSuffixes, TitleLocations } from "./locations.js";
 import { decodeText, getDirectory, Manifest, ROOT_PATH, verifyFile } from "./manifest.js";
 import { OriginMeter } from "./meter.js";
@@ -22,6 +21,7 @@ import {
 import { checkRewrittenRange } from "./ranges.js";
 import { findPremiumBitrate, findStitchedPremiumBitrate } from "./renditions.js";
 import { type Chunks, SegmentAssembler, type SendRequest } from "./segment.js";
+import { StitchedKeys } from "./stitched-keys.js";
 import { Timeline } from "./timeline.js";
 import { ChunkpayError, type Options } from "./types.js";
 
@@ -60,6 +60,7 @@ export class TitleLoader {
   readonly #locations: TitleLocations;
   readonly #adverts = new AdvertUrls();
   readonly #assembler: SegmentAssembler;
+  readonly #stitchedKeys: StitchedKeys;
   #manifest: Manifest | undefined;
   /** Undefined after a failure, so that the next caller tries again. */
   #manifestLoading: Promise<Manifest> | undefined;
@@ -77,8 +78,6 @@ export class TitleLoader {
   #hasSegment = false;
   /** The text of the player's current top playlist, if that is the title's and has content steering. */
   #steeredPlaylist: string | undefined;
-  /** The highest level of key that the title's own playlists are known to admit. */
-  #titleKeyLevel = KEY_LEVELS.none;
 
   constructor(host: LoaderHost, options: Options, publisherKeys: Bytes[]) {
     this.#host = host;
@@ -88,6 +87,7 @@ export class TitleLoader {
     this.cdn = new Cdn(options, this.entitlement, (url) => this.#locations.isTrusted(url));
     const { advertHosts = [], mapUrl } = options.rewrittenPlaylists ?? {};
     this.#locations = new TitleLocations(this.cdn.titleUrl, advertHosts, mapUrl);
+    this.#stitchedKeys = new StitchedKeys(this.cdn, this.#locations, advertHosts);
     this.#assembler = new SegmentAssembler(host.cache);
   }
 
@@ -228,16 +228,7 @@ export class TitleLoader {
     const advertHosts = this.#options.rewrittenPlaylists?.advertHosts;
     if (!advertHosts) return response;
     const filtered = filterResponse(response, advertHosts, (error) => this.#host.reportError(error));
-    const text = decodeText(filtered.data);
-    const keyLevel = getKeyLevel(text);
-    // An advert's own playlist may have any key.
-    if (keyLevel <= this.#titleKeyLevel || advertHosts.includes(url.host)) return filtered;
-    const confined = confineKeysToAdverts(text, (uri) => isOnAdvertHost(uri, response.url, advertHosts));
-    if (confined) return { ...filtered, data: new TextEncoder().encode(confined).buffer };
-    const titleLevel = await this.#retryDuringOutage(request, () => findTitleKeyLevel(manifest, this.cdn, keyLevel));
-    this.#titleKeyLevel = Math.max(this.#titleKeyLevel, titleLevel);
-    if (keyLevel <= titleLevel) return filtered;
-    throw new ChunkpayError("not_listed", `${describeUri(url.href)} has a kind of key that the title does not have`);
+    return this.#retryDuringOutage(request, () => this.#stitchedKeys.replaceKeys(manifest, filtered));
   }
 
   async #verifyPlaylist(request: PlayerRequest, response: HttpResponse): Promise<void> {

@@ -6,6 +6,7 @@ import { ChunkpayError } from "./types.js";
 
 export const ROOT_PATH = "chunkpay.manifest";
 const PAGE_DIRECTORY = "chunkpay.pages";
+const KEY_TABLE_PREFIX = `${PAGE_DIRECTORY}/keys-`;
 const MAGIC = "chunkpay manifest\n";
 const VERSION = 1;
 const [HASH_BYTES, SIGNATURE_BYTES] = [32, 64];
@@ -134,13 +135,21 @@ export class Manifest {
     return false;
   }
 
-  /** Returns the paths of the playlists and MPDs, with those of the renditions first. */
-  async listPlaylistPaths(): Promise<Set<string>> {
+  /** Returns the paths of the key tables, or of the HLS playlists if there are none. That of `firstTrack` is the first. */
+  async listSignedKeyPaths(firstTrack: Track | undefined): Promise<Set<string>> {
     const renditions = this.tracks.filter(({ kind, name }) => kind !== "auxiliary" && !name.includes("#"));
-    const paths = new Set(renditions.map(({ name }) => name));
-    for (const page of this.#pages.filter(({ track }) => track.kind === "auxiliary"))
-      for (const { path } of (await this.#loadPage(page)).chunks) if (/\.(m3u8|mpd)$/i.test(path)) paths.add(path);
-    return paths;
+    const playlists = renditions.map(({ name }) => name);
+    const tables: string[] = [];
+    for (const page of this.#pages.filter(({ track }) => track.kind === "auxiliary")) {
+      for (const { path } of (await this.#loadPage(page)).chunks) {
+        if (path.startsWith(KEY_TABLE_PREFIX)) tables.push(path);
+        else if (/\.m3u8$/i.test(path)) playlists.push(path);
+      }
+    }
+    const paths = tables.length > 0 ? tables : playlists;
+    const isFirst = (path: string) =>
+      path === firstTrack?.name || path.startsWith(`${KEY_TABLE_PREFIX}${firstTrack?.index}-`);
+    return new Set([...paths.filter(isFirst), ...paths]);
   }
 
   /** Starts to load the first page of the track `name`, if there is one. */

@@ -285,14 +285,14 @@ describe("a page's loading", { skip: findSkipReason("chrome"), concurrency: 4 },
 
   for (const [name, title, expectedCodes] of [
     ["a stitched playlist cannot add a key to a clear title", "short", ["failed", "not_listed"]],
-    ["expected failure, K176: a stitched playlist can replace the key of an encrypted title", "keyed", []],
+    ["a stitched playlist of an encrypted title may have its own key URI", "keyed", []],
   ]) {
     test(name, async (t) => {
       const viewer = await createViewer(t, { title, options: { rewrittenPlaylists: { advertHosts: [] } } });
       const { cdn, config } = viewer;
       [config.options.titleUrl, config.url] = [config.url, `${cdn.url}/stitched.m3u8`];
       const body = `#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-KEY:METHOD=AES-128,URI="false.key",IV=0x${"01".repeat(16)}
-#EXTINF:2,\n${title}/chunk-stream0-00001.m4s\n#EXT-X-ENDLIST\n`;
+#EXT-X-MAP:URI="${title}/init-stream0.m4s"\n#EXTINF:2,\n${title}/chunk-stream0-00001.m4s\n#EXT-X-ENDLIST\n`;
       const plans = { "/stitched.m3u8": { body }, "/false.key": { body: "0".repeat(16) } };
       // An outage of a signed playlist, which outlasts the first retries, must not count as its absence.
       let failureCount = 0;

@@ -1,10 +1,12 @@
 // Which keys of a stitched playlist reach a player. keys.test.js covers the forms of the text.
 import assert from "node:assert/strict";
 import { createCipheriv } from "node:crypto";
+import { cp, mkdtemp, readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 import { findSkipReason, launchBrowser } from "./browser.js";
 import { Site } from "./site/site.js";
-import { publishTitle } from "./site/titles.js";
+import { encodeTitle, publishTitle } from "./site/titles.js";
 
 const KEY = "0".repeat(16);
 const AES_TAG = `#EXT-X-KEY:METHOD=AES-128,URI="/stitcher.key",IV=0x${Buffer.from(KEY).toString("hex")}`;
@@ -16,9 +18,25 @@ const formatSegment = (directory, number) => `#EXTINF:2,\n${directory}/chunk-str
 const formatPlaylist = (lines) =>
   ["#EXTM3U", "#EXT-X-VERSION:6", "#EXT-X-TARGETDURATION:2", ...lines, "#EXT-X-ENDLIST", ""].join("\n");
 
-function encryptSegment(data) {
-  const cipher = createCipheriv("aes-128-cbc", KEY, KEY);
+const formatMap = (directory) => `#EXT-X-MAP:URI="${directory}/init-stream0.m4s"`;
+
+function encryptSegment(data, iv = KEY) {
+  const cipher = createCipheriv("aes-128-cbc", KEY, iv);
   return Buffer.concat([cipher.update(data), cipher.final()]);
+}
+
+/** Publishes three segments whose IVs are their media sequence numbers. */
+async function publishEncryptedTitle(cluster, name) {
+  const [source, directory] = [await encodeTitle("short"), await mkdtemp(join(cluster.directory, "title-"))];
+  await cp(join(source, "init-stream0.m4s"), join(directory, "init-stream0.m4s"));
+  for (const number of [1, 2, 3]) {
+    const [file, iv] = [`chunk-stream0-0000${number}.m4s`, Buffer.from([...Array(15).fill(0), number])];
+    await writeFile(join(directory, file), encryptSegment(await readFile(join(source, file)), iv));
+  }
+  const segments = [1, 2, 3].map((number) => formatSegment(".", number));
+  const lines = ["#EXT-X-MEDIA-SEQUENCE:1", formatMap("."), SIGNED_AES_TAG, ...segments];
+  await writeFile(join(directory, "media_0.m3u8"), formatPlaylist(lines));
+  await cluster.publish(directory, name);
 }
 
 describe("the keys of a stitched playlist", { skip: findSkipReason("chrome"), concurrency: 4 }, () => {
@@ -29,16 +47,17 @@ describe("the keys of a stitched playlist", { skip: findSkipReason("chrome"), co
     browser = await launchBrowser("chrome", { acceptInsecureCerts: true });
     const titles = {
       clear: {},
-      drm: { edits: { "media_1.m3u8": addTag(DRM_TAG) } },
+      drm: { edits: { "media_0.m3u8": addTag(DRM_TAG) } },
       premium: {
         form: "ladder",
         edits: { "media_2.m3u8": addTag(SIGNED_AES_TAG) },
         flags: ["--premium", "media_2.m3u8"],
       },
     };
-    await Promise.all(
-      Object.entries(titles).map(([name, title]) => publishTitle(site.cluster, name, { form: "short", ...title })),
-    );
+    await Promise.all([
+      ...Object.entries(titles).map(([name, title]) => publishTitle(site.cluster, name, { form: "short", ...title })),
+      publishEncryptedTitle(site.cluster, "encrypted"),
+    ]);
   });
   after(async () => {
     await site?.stop();
@@ -68,6 +87,7 @@ describe("the keys of a stitched playlist", { skip: findSkipReason("chrome"), co
     return Boolean(await hasKey());
   }
 
+  const addAesTag = (data) => addTag(AES_TAG)(String(data));
   const failPaths = (pattern, plan) => (request) => (pattern.test(request.path) ? plan : undefined);
   for (const [name, title, tag, intercept, isExpected] of [
     ["a clear title gets no key of DRM", "clear", DRM_TAG, undefined, false],
@@ -77,22 +97,31 @@ describe("the keys of a stitched playlist", { skip: findSkipReason("chrome"), co
     ["one broken connection admits no key", "clear", AES_TAG, failPaths(/media_0/, { isReset: true }), false],
     ["one error page admits no key", "clear", AES_TAG, failPaths(/media_0/, { body: "<html>" }), false],
     [
-      "expected failure, K176: a title whose directory serves no media playlist gets any key",
+      "a directory without playlists admits no key",
       "clear",
       AES_TAG,
       failPaths(/media_|\.mpd/, { status: 404 }),
-      true,
+      false,
     ],
+    ["a rewritten playlist admits no key", "clear", AES_TAG, failPaths(/media_0/, { alter: addAesTag }), false],
+    ["a key table replaces a refused playlist", "encrypted", AES_TAG, failPaths(/media_/, { status: 404 }), true],
+    ["an altered key table admits no key", "encrypted", AES_TAG, failPaths(/keys-/, { alter: addAesTag }), false],
   ]) {
     test(name, async (t) => {
-      const viewer = await createViewer(t, { title }, () => [tag, formatSegment(title, 1)], intercept);
+      const viewer = await createViewer(
+        t,
+        { title },
+        () => [formatMap(title), tag, formatSegment(title, 1)],
+        intercept,
+      );
       assert.equal(await waitForAdmission(await viewer.open(browser)), isExpected);
     });
   }
 
   test("a guarded premium playlist admits its key for a viewer with an entitlement", async (t) => {
     const guardPremium = ({ url }) => (/media_2(?!.*entitlement=)/.test(url) ? { status: 403 } : undefined);
-    const listLines = () => [AES_TAG, formatSegment("premium", 1)];
+    const listLines = () =>
+      [formatMap("premium"), AES_TAG, formatSegment("premium", 1)].map((line) => line.replace("stream0", "stream2"));
     const viewer = await createViewer(t, { title: "premium" }, listLines, guardPremium);
     const stitchedUrl = viewer.config.url;
     viewer.config.url = `${viewer.cdn.url}/premium/media_0.m3u8`;
@@ -105,18 +134,57 @@ describe("the keys of a stitched playlist", { skip: findSkipReason("chrome"), co
     assert.equal(await waitForAdmission(viewer), true);
   });
 
+  test("an advert gets no key of the stitcher", async (t) => {
+    const listLines = (advertUrl) => [formatMap("clear"), AES_TAG, formatSegment(`${advertUrl}/clear`, 1)];
+    const viewer = await createViewer(t, { title: "clear" }, listLines);
+    assert.equal(await waitForAdmission(await viewer.open(browser)), false);
+  });
+
+  test("an MPD gets no key for whole segments", async (t) => {
+    const protection = '<ContentProtection schemeIdUri="urn:mpeg:dash:se&#97;:2012"/>$&';
+    const addProtection = { alter: (data) => String(data).replace("<Representation", protection) };
+    const config = { title: "encrypted", player: "shaka", format: "dash" };
+    const viewer = await createViewer(t, config, () => [], failPaths(/\.mpd/, addProtection));
+    viewer.config.url = `${viewer.cdn.url}/clear/main.mpd`;
+    await viewer.open(browser);
+    await viewer.waitUntil("the MPD is refused", () => viewer.errorCodes.includes("not_listed"));
+    assert.deepEqual(
+      viewer.cdn.requests.filter(({ path }) => path.endsWith(".m4s")),
+      [],
+    );
+  });
+
   for (const player of ["hls", "shaka", "videojs"]) {
-    test(`${player} plays a clear title after an encrypted advert with SCTE-35 tags`, async (t) => {
+    // With the stitcher's IV, the first box of each segment would be unreadable.
+    test(`${player} plays an encrypted title with the signed IVs, around a clear advert`, async (t) => {
       const listLines = (advertUrl) => [
-        '#EXT-X-MAP:URI="clear/init-stream0.m4s"',
+        formatMap("encrypted"),
+        AES_TAG,
+        formatSegment("encrypted", 1),
+        "#EXT-X-KEY:METHOD=NONE",
+        formatMap(`${advertUrl}/clear`),
+        formatSegment(`${advertUrl}/clear`, 2),
+        formatMap("encrypted"),
+        AES_TAG,
+        formatSegment("encrypted", 3),
+      ];
+      const viewer = await createViewer(t, { title: "encrypted", player, format: "hls" }, listLines);
+      await (await viewer.open(browser)).waitForPosition(4.5);
+      assert.deepEqual(viewer.errorCodes, []);
+    });
+
+    test(`${player} plays a clear title after an encrypted advert, if an advert host serves the playlist`, async (t) => {
+      const listLines = (advertUrl) => [
+        formatMap(`${advertUrl.replace("localhost", "127.0.0.1")}/clear`),
         AES_TAG,
         "#EXT-OATCLS-SCTE35:/DAlAAAAAAAAAP/wFAUAAAABf+/+AAAAAH4AAr8gAAEAAAAA",
-        formatSegment(`${advertUrl}/clear`, 1),
+        formatSegment("clear", 1),
         "#EXT-X-KEY:METHOD=NONE",
-        ...[2, 3].map((number) => formatSegment("clear", number)),
+        ...[2, 3].map((number) => formatSegment(`${advertUrl.replace("localhost", "127.0.0.1")}/clear`, number)),
       ];
       const encryptAdvert = ({ host }) => (host.startsWith("localhost") ? { alter: encryptSegment } : undefined);
       const viewer = await createViewer(t, { title: "clear", player, format: "hls" }, listLines, encryptAdvert);
+      viewer.config.url = viewer.config.url.replace("127.0.0.1", "localhost");
       await (await viewer.open(browser)).waitForPosition(2.5);
       assert.deepEqual(viewer.errorCodes, []);
     });

@@ -164,7 +164,9 @@ func (p *hlsParser) defineVariable(attributeList string) error {
 	name, isImport := attributes["IMPORT"]
 	value, found := p.environment.Imports[name]
 	if isImport && !found {
-		return fmt.Errorf("%w: %q", ErrUndefinedImport, name)
+		if value = "{$" + name + "}"; !p.environment.KeepsUndefinedImports {
+			return fmt.Errorf("%w: %q", ErrUndefinedImport, name)
+		}
 	}
 	if !isImport {
 		name = attributes["QUERYPARAM"]

@@ -81,6 +81,8 @@ type Document struct {
 type Environment struct {
 	// Imports holds the Variables of the multivariant playlist.
 	Imports map[string]string
+	// KeepsUndefinedImports leaves a variable that Imports lacks in its URIs, instead of failing.
+	KeepsUndefinedImports bool
 	// Query is that of the playlist's URL. A variable whose parameter is absent
 	// stays in its URIs, in the form that ContainsVariable finds.
 	Query url.Values

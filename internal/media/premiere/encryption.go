@@ -115,7 +115,7 @@ func listAuxiliaryFiles(ctx context.Context, title *manifest.Title) (paths []str
 			if err != nil {
 				return nil, err
 			}
-			if !isListed[chunk.Path] {
+			if !isListed[chunk.Path] && !strings.HasPrefix(chunk.Path, manifest.KeyTablePrefix) {
 				isListed[chunk.Path], paths = true, append(paths, chunk.Path)
 			}
 		}

@@ -31,6 +31,8 @@ type Layout struct {
 	fileSizes    map[string]int64
 	// parts holds the spans of auxiliary that an EXT-X-PART tag lists, each with its playlist.
 	parts []span
+	// keyTables has one element for each HLS playlist with an encrypted segment.
+	keyTables []keyTable
 
 	baseURLs            []baseURL
 	hasExplicitBaseURLs bool

@@ -35,10 +35,11 @@ type Publication struct {
 // reportProgress receives each number of bytes hashed.
 func (l *Layout) Sign(ctx context.Context, name string, privateKey ed25519.PrivateKey, reportProgress func(byteCount int64)) (*Publication, error) {
 	publication := &Publication{Name: name, Entries: l.entries, layout: l}
-	builder, err := manifest.NewBuilder(name, l.entries[0], func(path string, data []byte) error {
+	writeFile := func(path string, data []byte) error {
 		publication.manifestPaths = append(publication.manifestPaths, path)
 		return l.directory.writeFile(path, data)
-	})
+	}
+	builder, err := manifest.NewBuilder(name, l.entries[0], writeFile)
 	if err != nil {
 		return nil, err
 	}
@@ -59,6 +60,11 @@ func (l *Layout) Sign(ctx context.Context, name string, privateKey ed25519.Priva
 				byteCount += int64(chunk.Size)
 			}
 			reportProgress(byteCount)
+		}
+		if track.name == auxiliaryTrackName {
+			if err := l.writeKeyTables(builder, writeFile); err != nil {
+				return nil, err
+			}
 		}
 	}
 	if publication.Tracks, err = builder.Finish(privateKey); err != nil {

@@ -51,6 +51,8 @@ type document struct {
 	// url is what its references are relative to. It is relative to the title's
 	// directory, unless the parent playlist names the document by an absolute URI.
 	url *url.URL
+	// complete also has the references of gaps and preload hints.
+	complete *playlist.Document
 }
 
 // ScanTitle reads the playlists and MPDs under directory, and checks that every
@@ -146,8 +148,9 @@ func (l *Layout) readDocument(titlePath string, documentURL *url.URL, imports ma
 	if err != nil {
 		return document{}, err
 	}
-	parsed.References = slices.DeleteFunc(parsed.References, func(reference playlist.Reference) bool { return reference.IsPlaceholder })
-	return document{parsed, titlePath, documentURL}, nil
+	complete := *parsed
+	parsed.References = slices.DeleteFunc(slices.Clone(parsed.References), func(reference playlist.Reference) bool { return reference.IsPlaceholder })
+	return document{parsed, titlePath, documentURL, &complete}, nil
 }
 
 // addDocument adds a document and all that it refers to. kind applies to a media playlist.
@@ -172,6 +175,9 @@ func (l *Layout) addDocument(added document, kind manifest.Kind) error {
 	}
 	if added.IsMultivariant {
 		return l.addMediaPlaylists(added, paths)
+	}
+	if !added.IsMPD() {
+		l.addKeyTable(added, paths)
 	}
 	trackNames, err := l.nameRepresentations(added)
 	if err != nil {

@@ -93,7 +93,7 @@ func TestNoFormOfTitlePlaysForgedBytes(t *testing.T) {
 
 func TestStitchedDocumentCannotNameUnverifiedMedia(t *testing.T) {
 	content, stitcher := startCDN(t), startCDN(t)
-	content.addFiles("/t/", signFiles(t, encryptedTitle))
+	content.addFiles("/t/", signFiles(t, map[string]string{"a.m3u8": formatMedia(trueKey, `#EXT-X-MAP:URI="0.ts"`, "1.ts"), "0.ts": "0", "1.ts": "1"}))
 	content.forgeResponses()
 	formatMPD := func(representation string) string {
 		return `<MPD><Period duration="PT1S"><AdaptationSet>` + representation + `</AdaptationSet></Period></MPD>`
@@ -148,8 +148,13 @@ func TestStitchedDocumentCannotNameUnverifiedMedia(t *testing.T) {
 			t.Errorf("%s: status %d with %q, expected 502", name, status, body)
 		}
 	}
+	withMarkup := requireBody(t, startStitched(formatMedia(`#EXT-X-CUE:<MPD><BaseURL>https:&#47;&#47;other/</BaseURL></MPD>`, "CDN0.ts")))
+	if !strings.Contains(withMarkup, "\n#EXT-X-CUE:%3CMPD>%3CBaseURL>") || strings.Contains(withMarkup, "<") {
+		t.Errorf("MPD inside a playlist: the player gets %q, expected the cue without markup", withMarkup)
+	}
+	const titleMap = `#EXT-X-MAP:URI="CDN0.ts"`
 	for name, document := range map[string]string{
-		"segment named again as a key": formatMedia("CDNunlisted.ts", `#EXT-X-KEY:METHOD=AES-128,URI="CDNunlisted.ts"`),
+		"segment named again as a key": formatMedia("CDNunlisted.ts", `#EXT-X-KEY:METHOD=AES-128,URI="CDNunlisted.ts"`, titleMap, "CDN1.ts"),
 		"relative gap":                 formatMedia("#EXT-X-GAP", "gap.ts"),
 		"MPD":                          formatMPD(`<Representation><BaseURL>CDN0.ts</BaseURL></Representation>`),
 	} {
@@ -157,8 +162,8 @@ func TestStitchedDocumentCannotNameUnverifiedMedia(t *testing.T) {
 	}
 	content.setIntercept(nil)
 	content.addFiles("/t/", map[string]string{"key": titleFiles["key"]})
-	for _, document := range []string{formatMedia("CDNkey"), formatMedia("CDNkey", `#EXT-X-KEY:METHOD=AES-128,URI="CDNkey"`)} {
-		testutil.RequireEqual(t, "segment with the size of a key", strings.Join(loadAll(t, startStitched(document)), " "), "")
+	for document, expected := range map[string]string{formatMedia("CDNkey"): "", formatMedia("CDNkey", `#EXT-X-KEY:METHOD=AES-128,URI="CDNkey"`, titleMap, "CDN1.ts"): "0 1"} {
+		testutil.RequireEqual(t, "segment with the size of a key", strings.Join(loadAll(t, startStitched(document)), " "), expected)
 	}
 	honest := formatMedia(`#EXT-X-SESSION-DATA:DATA-ID="a",VALUE="/track?uri=1"`, `#EXT-X-KEY:METHOD=AES-128,URI="CDNkey?id=1"`, `#EXT-X-MAP:URI="CDN0.ts?URI=1"`, "CDN1.ts")
 	testutil.RequireEqual(t, "honest playlist", strings.Join(loadAll(t, startStitched(honest)), " "), titleFiles["key"]+" 0 1")

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net/url"
 	"slices"
 	"strings"
@@ -16,63 +15,123 @@ import (
 	"github.com/novellastream/chunkpay/manifest/httpsource"
 )
 
-// checkStitchedKeys fails if the stitched document data makes a player decrypt more than the title's own playlists do,
-// except in whole files of an advert host. The IV of a false key sets 16 bytes of each segment or sample, from which a
-// stitcher can compose any video. The title's playlists are not verified, since a CDN may rewrite them, or withhold them.
-func (v *Viewer) checkStitchedKeys(served *servedPlaylist, data []byte) error {
-	// The player loads only adverts from another host than the Viewer's.
-	isRelayed := func(target *url.URL) bool { return target.Host == "" || target.Host == served.request.Host }
-	applied := playlist.FindAppliedEncryption(data, isRelayed)
-	if applied <= playlist.Encryption(v.declaredEncryption.Load()) {
-		return nil
+// replaceStitchedKeys returns the restricted document data with the key tags of a signed playlist in place of its own.
+func (v *Viewer) replaceStitchedKeys(served *servedPlaylist, data []byte) ([]byte, error) {
+	name, hasKeyTag := httpsource.DescribeURL(served.finalURL), bytes.Contains(data, []byte("EXT-X-KEY"))
+	switch {
+	case v.stitching.isAdvert(served.finalURL):
+		return data, nil // That host can show any video without a key.
+	case served.IsMPD() && (hasKeyTag || bytes.Contains(data, []byte("urn:mpeg:dash:sea"))):
+		return nil, errors.New(name + " is an MPD with EXT-X-KEY or urn:mpeg:dash:sea, whose IVs cannot be checked")
+	case !hasKeyTag:
+		return data, nil
+	}
+	document, err := playlist.Parse(name, data, playlist.Environment{})
+	if err != nil {
+		return nil, err
+	}
+	stitched := document.ListKeys(func(target *url.URL) string { return v.identifyPlayerFile(served, target) })
+	file, offset, isEncrypted := stitched.FindFirstEncrypted()
+	if !isEncrypted {
+		return stitched.RemoveKeys(), nil
 	}
 	ctx := served.request.Context()
 	var paths []string
-	err := retryWhileUnavailable(ctx, outageTimeout, func() (err error) {
-		paths, err = listPlaylistPaths(ctx, v.Title)
+	err = retryWhileUnavailable(ctx, outageTimeout, func() (err error) {
+		paths, err = listSignedKeyPaths(ctx, v.Title, file, offset)
 		return err
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	var refusal error
+	var refusal, readErr error
 	for _, path := range paths {
-		target := v.routes.addTitleQuery(httpsource.JoinPath(v.routes.titleURL, path))
-		text, _, err := v.fetchText(served.exchange, []*url.URL{target}, outageTimeout, manifest.MaxPlaylistSize)
-		switch declared := playlist.FindDeclaredEncryption(text); {
-		case errors.Is(err, manifest.ErrUnavailable) || ctx.Err() != nil:
-			return cmp.Or(ctx.Err(), err)
-		case errors.Is(err, manifest.ErrForbidden) || errors.Is(err, fs.ErrNotExist):
-		case err != nil:
-			refusal = fmt.Errorf("read the keys of %s: %w", path, err)
-		case declared >= applied:
-			v.declaredEncryption.Store(int32(declared))
-			return nil
-		case refusal == nil && !bytes.Contains(text, []byte("#EXT-X-STREAM-INF")): // A multivariant playlist has no keys.
-			refusal = errors.New(httpsource.DescribeURL(served.finalURL) + " has a kind of key that no playlist of the title has, for more than whole advert files")
+		signed, err := v.loadSignedKeys(served, path)
+		if errors.Is(err, manifest.ErrUnavailable) || ctx.Err() != nil {
+			return nil, cmp.Or(ctx.Err(), err)
+		}
+		if err != nil {
+			// It is not wrapped, since the status of a missing or forbidden file would mislead the player.
+			readErr = cmp.Or(readErr, fmt.Errorf("its keys are checked against %s, which the title's directory must serve as it was signed: %s", path, err.Error()))
+			continue
+		}
+		if data, err = stitched.ApplySignedKeys(signed); err == nil {
+			return data, nil
+		}
+		if !errors.Is(err, playlist.ErrNotEncrypted) {
+			refusal = cmp.Or(refusal, err)
 		}
 	}
-	// refusal is nil if the directory serves no media playlist, in which case an encrypted title must play.
-	return refusal
+	return nil, fmt.Errorf("%s: %w", name, cmp.Or(refusal, readErr, fmt.Errorf("%s %w", file, playlist.ErrNotEncrypted)))
 }
 
-// listPlaylistPaths returns the paths of the title's playlists and MPDs, with those of its renditions first.
-func listPlaylistPaths(ctx context.Context, title *manifest.Title) (paths []string, err error) {
-	for _, track := range title.Tracks() {
-		if track.Kind != manifest.Auxiliary && !strings.Contains(track.Name, "#") {
-			paths = append(paths, track.Name)
+// identifyPlayerFile returns the manifest path that the player gets for target, or else its URL without the query.
+func (v *Viewer) identifyPlayerFile(served *servedPlaylist, target *url.URL) string {
+	if uri, isLocal := strings.CutPrefix(target.String(), served.localRoot+"/"); isLocal {
+		if upstream := v.routes.parseLocalURI("/" + uri); upstream != nil {
+			return cmp.Or(v.routes.findResource(upstream).titlePath, httpsource.DescribeURL(upstream))
 		}
 	}
+	return "//" + httpsource.DescribeURL(target)
+}
+
+// loadSignedKeys fetches and verifies the title's playlist or key table path.
+func (v *Viewer) loadSignedKeys(served *servedPlaylist, path string) (*playlist.KeyedPlaylist, error) {
+	ctx, current := served.request.Context(), *served.exchange
+	current.resource = resource{titlePath: path, logicalURL: httpsource.JoinPath(v.routes.titleURL, path)}
+	current.upstream = v.routes.addTitleQuery(current.logicalURL)
+	text, _, err := v.fetchText(&current, []*url.URL{current.upstream}, outageTimeout, manifest.MaxPlaylistSize)
+	if err == nil {
+		err = retryWhileUnavailable(ctx, outageTimeout, func() error { return v.Title.VerifyFile(ctx, path, text) })
+	}
+	if err != nil {
+		return nil, err
+	}
+	document, err := playlist.Parse(path, text, playlist.Environment{KeepsUndefinedImports: true})
+	if err != nil {
+		return nil, err
+	}
+	return document.ListKeys(func(uri *url.URL) string {
+		if signedPath, _ := v.routes.findSignedPath(current.resource, uri); manifest.ValidatePath(signedPath) == nil {
+			return signedPath
+		}
+		return "//" + httpsource.DescribeURL(current.logicalURL.ResolveReference(uri))
+	}), nil
+}
+
+// listSignedKeyPaths returns the paths of the title's key tables, or of its HLS playlists if it was published
+// without those. That of the track with offset in file is the first.
+func listSignedKeyPaths(ctx context.Context, title *manifest.Title, file string, offset int64) ([]string, error) {
+	var tables, playlists []string
 	for index, track := range title.Tracks() {
+		if track.Kind != manifest.Auxiliary && !strings.Contains(track.Name, "#") {
+			playlists = append(playlists, track.Name)
+		}
 		for id := (manifest.ChunkID{Track: uint16(index)}); track.Kind == manifest.Auxiliary && title.Contains(id); id.Index++ {
-			chunk, err := title.LoadChunk(ctx, id)
-			if err != nil {
+			switch chunk, err := title.LoadChunk(ctx, id); {
+			case err != nil:
 				return nil, err
-			}
-			if playlist.IsPath(chunk.Path) && !slices.Contains(paths, chunk.Path) {
-				paths = append(paths, chunk.Path)
+			case strings.HasPrefix(chunk.Path, manifest.KeyTablePrefix) && chunk.Offset == 0:
+				tables = append(tables, chunk.Path)
+			case playlist.IsHLSPath(chunk.Path) && !slices.Contains(playlists, chunk.Path):
+				playlists = append(playlists, chunk.Path)
 			}
 		}
+	}
+	paths := playlists
+	if tables != nil {
+		paths = tables
+	}
+	chunk, err := title.LocateChunk(ctx, file, offset)
+	if errors.Is(err, manifest.ErrNotListed) {
+		return paths, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if index := slices.IndexFunc(paths, func(path string) bool {
+		return path == title.Tracks()[chunk.ID.Track].Name || strings.HasPrefix(path, manifest.FormatKeyTablePrefix(int(chunk.ID.Track)))
+	}); index > 0 {
+		paths[0], paths[index] = paths[index], paths[0]
 	}
 	return paths, nil
 }

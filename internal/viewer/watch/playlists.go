@@ -182,7 +182,7 @@ func (v *Viewer) restrictPlaylist(served *servedPlaylist, data []byte) ([]byte, 
 	if err != nil {
 		return nil, err
 	}
-	return data, v.checkStitchedKeys(served, data)
+	return v.replaceStitchedKeys(served, data)
 }
 
 // isPlainSegment reports whether the route table needs no entry for a reference of a

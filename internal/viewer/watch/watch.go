@@ -84,8 +84,6 @@ type Viewer struct {
 	entitlements *entitlementHolder
 	logger       *slog.Logger
 	hasServedMPD atomic.Bool
-	// declaredEncryption is a playlist.Encryption that one of the title's playlists has declared.
-	declaredEncryption atomic.Int32
 	// lifetime ends with stop.
 	lifetime context.Context
 	stop     func()
