@@ -37,6 +37,8 @@ found a second gap: a gateway compared the restore only when it dialed, so one t
 - A broker of release 0.4 ignores that header. Brokers therefore send it in every response, and a client with a restore takes no response without it.
 - Billing has no `chunkpay.toml`, so an admin token names the restore after which it was issued, and a broker treats that like the header. The manual's restore now gives billing a new token.
   The tokens of an abandoned restore stay valid, since `override_generation` records it.
+- A tester showed that a broker of release 0.4 ignores that claim. Such a token therefore has the audience `chunkpay-admin-restored`, which that release answers with 401.
+  The cost is that billing needs new tokens if it abandons a restore for brokers that still run 0.4.
 - A gateway's connection to a broker fails at its next read once the file names another restore. The cost is that the requests in flight at that moment end as `unknown`, once for each restore, and are repeated.
 
 To let restored brokers refuse earlier tokens would force billing to renew. It would also stop billing at every restore, and it does not keep an earlier token from the old hosts, so it was not done.
@@ -46,9 +48,9 @@ To let restored brokers refuse earlier tokens would force billing to renew. It w
 A caller with an earlier token and no new file, or a gateway without the new file, is still served by such a majority. Compare two runs in which those hosts and that caller are cut off from all
 others. In the first nobody restores, and the promise that a majority serves requires the write to be acknowledged. In the second the operator restores on the other side. Every message and every file on this side is the same in both, so every program
 acts the same. Only a lease from outside the cluster could tell them apart, and it would stop a healthy ledger whenever its issuer is down. So the manual has such hosts stopped, and
-`TestHostsThatMissedARestoreTakeNoDepositWithAnEarlierToken` is expected to fail. Hosts that still run 0.4 also ignore the restore in a token, so they serve a program that calls the API directly.
+`TestHostsThatMissedARestoreTakeNoDepositWithAnEarlierToken` is expected to fail.
 
 ## Tests
 
 `TestDiskFromBeforeARestoreIsRefused` (real processes, two restores) and `TestBrokerAcceptsOnlyItsOwnRestoreAndEarlierGateways`. Both testers' scripts pass.
-`TestHostsThatMissedARestoreServeNoCallerThatKnowsIt` (real processes), `TestBrokerRefusesOnlyRestoresThatItHasMissed` and `TestRestoredClientTakesNoAnswerFromAnEarlierRelease` cover the callers.
+`TestHostsThatMissedARestoreServeNoCallerThatKnowsIt` and `TestHostsOfTheReleaseThatMissedARestoreRefuseALaterToken` (real processes), `TestBrokerRefusesOnlyRestoresThatItHasMissed` and `TestRestoredClientTakesNoAnswerFromAnEarlierRelease` cover the callers.

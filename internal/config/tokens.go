@@ -10,7 +10,11 @@ import (
 	"github.com/novellastream/chunkpay/internal/config/keystore"
 )
 
-const adminAudience = "chunkpay-admin"
+const (
+	adminAudience = "chunkpay-admin"
+	// restoredAdminAudience is that of a token which names a restore. Releases before 0.5.0 ignore that claim, and refuse this audience.
+	restoredAdminAudience = "chunkpay-admin-restored"
+)
 
 // LoadLoginVerifier returns the verifier of viewers' login tokens. If the key
 // set is a URL, it is refreshed until ctx ends.
@@ -38,13 +42,16 @@ func (c *Cluster) LoadLoginIssuer() (*auth.Issuer, error) {
 
 // LoadAdminVerifier returns the verifier of admin tokens.
 func (c *Cluster) LoadAdminVerifier() (*auth.Verifier, error) {
-	return loadVerifier(c.KeyFiles().ResolvePath(keystore.AdminKeySetName), auth.Rules{Issuer: c.ID, Audience: adminAudience})
+	return loadVerifier(c.KeyFiles().ResolvePath(keystore.AdminKeySetName), auth.Rules{Issuer: c.ID, Audience: adminAudience, OtherAudiences: []string{restoredAdminAudience}})
 }
 
 // LoadAdminIssuer returns the issuer of admin tokens. They name c.Restore, so that brokers from before it refuse them.
 func (c *Cluster) LoadAdminIssuer() (*auth.Issuer, error) {
-	issuer, err := c.loadIssuer(keystore.AdminName, c.ID, adminAudience)
-	if err == nil && c.Restore != (Restore{}) {
+	if c.Restore == (Restore{}) {
+		return c.loadIssuer(keystore.AdminName, c.ID, adminAudience)
+	}
+	issuer, err := c.loadIssuer(keystore.AdminName, c.ID, restoredAdminAudience)
+	if err == nil {
 		issuer.Restore = c.Restore.String()
 	}
 	return issuer, err

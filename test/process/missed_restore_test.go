@@ -15,6 +15,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/load/cluster"
 	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -86,6 +87,14 @@ func TestHostsThatMissedARestoreServeNoCallerThatKnowsIt(t *testing.T) {
 		_, err := viewer.GetBalance(ctx)
 		return err != nil
 	})
+}
+
+func TestHostsOfTheReleaseThatMissedARestoreRefuseALaterToken(t *testing.T) {
+	t.Parallel()
+	h := startClusterWith(t, cluster.Options{GatewayCount: 1, Executable: clustertest.BuildRelease(t), Configure: func(settings *config.Cluster) { settings.ShardCount = 1 }})
+	h.createAccount(payword.Cash, 1000)
+	laterToken := testutil.Must(h.runCommandIn(h.restoreElsewhere(), "admin-token billing --roles billing"))
+	testutil.RequireEqual(t, "status of a token from after the restore", h.postDeposit(laterToken, "alice"), http.StatusUnauthorized)
 }
 
 // Neither the caller nor the brokers have received anything since the restore.

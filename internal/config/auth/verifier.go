@@ -21,6 +21,8 @@ const maxClockSkew = 2 * time.Minute
 // Rules describe the tokens that a Verifier accepts.
 type Rules struct {
 	Issuer, Audience string
+	// OtherAudiences are accepted like Audience.
+	OtherAudiences []string
 	// SubjectClaim names the claim that identifies the account. The default is "sub".
 	SubjectClaim string
 	// TitlesClaim names the claim that lists the allowed titles; a token without it
@@ -44,7 +46,7 @@ func NewVerifier(keys KeySet, rules Rules) *Verifier {
 	v := &Verifier{KeySet: keys, ReadClock: time.Now, rules: rules}
 	v.parser = jwt.NewParser(
 		jwt.WithValidMethods([]string{"RS256", "ES256", "EdDSA"}), jwt.WithExpirationRequired(),
-		jwt.WithIssuer(rules.Issuer), jwt.WithAudience(rules.Audience), jwt.WithLeeway(maxClockSkew),
+		jwt.WithIssuer(rules.Issuer), jwt.WithAudience(append([]string{rules.Audience}, rules.OtherAudiences...)...), jwt.WithLeeway(maxClockSkew),
 		jwt.WithTimeFunc(func() time.Time { return v.ReadClock() }),
 	)
 	return v
