@@ -78,6 +78,10 @@ func init() { registerHandler((*Shard).eraseAccount) }
 func (s *Shard) eraseAccount(erase *op.Erase, _ *Result) protocol.Code {
 	index, exists := s.accounts.findRow((*[16]byte)(&erase.Account))
 	if !exists {
+		// The shard may have lost the account. The count makes the archive remove the notes of such accounts.
+		if s.generation > 0 && s.version >= op.Version4 {
+			s.erasureCount++
+		}
 		return protocol.CodeNotFound
 	}
 	account := &s.accounts.editRow(&s.versions, index).value

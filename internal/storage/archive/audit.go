@@ -101,7 +101,8 @@ func (r *replayer) verifyRemainingFiles() []error {
 	})
 	_, notesErr := s.readOpenNotes()
 	_, namesErr := s.readNames()
-	return slices.Concat(appendError(r.damage, replayErr, s.catalogErr, notesErr, namesErr), s.verifyRecentNotes(), s.verifyHistory(func(history.Segment) bool { return true }))
+	return slices.Concat(appendError(r.damage, replayErr, s.catalogErr, notesErr, namesErr), s.verifyRecentNotes(),
+		s.verifyDiscardedNotes(fileChecker{}), s.verifyHistory(func(history.Segment) bool { return true }))
 }
 
 // isStillListed is false for a snapshot that a running backup has superseded.

@@ -16,6 +16,8 @@ const catalogName = "catalog.json"
 type catalog struct {
 	Owner    owner            `json:"owner"`
 	Segments []catalogSegment `json:"segments"`
+	// Discarded is in the order of the timelines.
+	Discarded []discardedSegment `json:"discarded,omitempty"`
 	// Indexed is the state up to which every closed segment is listed.
 	Indexed Cursor `json:"indexed"`
 	// LedgerVersion is that of the state Indexed, or 0 in a catalog of an earlier release.

@@ -54,6 +54,8 @@ type eventReader struct {
 	entryEvents []Event
 	// openNotes is the file openNotesName, and closedNotes the history file last read.
 	openNotes, closedNotes noteIndex
+	// discardedNotes is the file of a discardedSegment that was last read.
+	discardedNotes noteIndex
 	// closedAwaitsNotes is true if closedNotes is from a file that a broker's copy has yet to replace.
 	closedAwaitsNotes bool
 	// recentNotes holds the notes that no summary has filed yet.
@@ -161,6 +163,9 @@ func (r *eventReader) mayWaitForNotes() bool {
 
 // findNote returns the note of an item, and whether the backup has fetched the notes of its entry.
 func (r *eventReader) findNote(key noteKey) (note []byte, isFinal bool) {
+	if note = r.findDiscardedNote(key); len(note) > 0 {
+		return note, true
+	}
 	hasEntry := func(segment history.Segment) bool {
 		return segment.Start.EntryCount < key.entryCount && key.entryCount <= segment.End.EntryCount
 	}

@@ -40,7 +40,7 @@ func (a *Archive) ListReports() (reports []ShardReport) {
 func (i *indexer) publishFindings(logger *slog.Logger) {
 	s, content := i.archive, i.archive.getCatalog()
 	gaps, problems := content.listGaps(i.recorder.GetCatalog().Open), appendError(slices.Clone(i.damage), s.catalogErr)
-	problems = appendError(append(problems, i.checkStateFiles()...), i.checkNames(), i.checkOpenNotes())
+	problems = appendError(slices.Concat(problems, i.checkStateFiles(), s.verifyDiscardedNotes(i.files)), i.checkNames(), i.checkOpenNotes())
 	for _, segment := range content.listSegments() {
 		problems = appendError(problems, i.fileErrors[segment])
 	}

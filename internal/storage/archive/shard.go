@@ -39,6 +39,8 @@ type shardArchive struct {
 	spills   references.Store
 	// recentNotes holds the notes that Summarize has not fetched yet.
 	recentNotes history.Store
+	// discardedNotes holds the files of catalog.Discarded.
+	discardedNotes history.Store
 	// fetchMutex admits one fetch at a time, and guards notesEnd and the writes to recentNotes.
 	fetchMutex sync.Mutex
 	// notesEnd is the position up to which this process has fetched recent notes, or nil.
@@ -74,9 +76,10 @@ func newShardArchive(archiveDirectory string, id uint16, content *manifest) *sha
 	directory := filepath.Join(archiveDirectory, fmt.Sprintf("shard-%04d", id))
 	return &shardArchive{
 		id: id, shardCount: content.ShardCount, manifest: *content, directory: directory,
-		store:       history.Store{Directory: filepath.Join(directory, historyDirectoryName)},
-		recentNotes: history.Store{Directory: filepath.Join(directory, "recent-notes")},
-		spills:      references.Store{Directory: filepath.Join(directory, "references")},
+		store:          history.Store{Directory: filepath.Join(directory, historyDirectoryName)},
+		recentNotes:    history.Store{Directory: filepath.Join(directory, "recent-notes")},
+		discardedNotes: history.Store{Directory: filepath.Join(directory, "discarded-notes")},
+		spills:         references.Store{Directory: filepath.Join(directory, "references")},
 	}
 }
 

@@ -27,6 +27,8 @@ type indexer struct {
 	*replayer
 	// segments is the next value of the catalog's list.
 	segments []catalogSegment
+	// discarded is the next value of the catalog's Discarded.
+	discarded []discardedSegment
 	// awaitsNotes and fileErrors hold what is known about single files.
 	awaitsNotes map[history.Segment]bool
 	fileErrors  map[history.Segment]error
@@ -98,10 +100,10 @@ func (w *Writer) Summarize(ctx context.Context, source Source) error {
 			err = errors.Join(err, shard.indexer.updateHistory(ctx, source))
 		}
 		err = errors.Join(err, shard.indexer.applyErasures(), shard.deletePlainNames(w.Logger))
-		if shard.indexer.publishFindings(w.Logger); err != nil || w.Retention == 0 {
-			return err
+		if shard.indexer.publishFindings(w.Logger); err == nil && w.Retention != 0 {
+			err = shard.deleteFilesBefore(time.Now().Add(-w.Retention))
 		}
-		return shard.deleteFilesBefore(time.Now().Add(-w.Retention))
+		return errors.Join(err, shard.indexer.deleteExpiredNotes())
 	})
 	return errors.Join(fetchErr, err)
 }
@@ -170,7 +172,7 @@ func (w *Writer) indexEntries(ctx context.Context, s *shardArchive) error {
 func (s *shardArchive) newIndexer() *indexer {
 	stored := s.getCatalog()
 	i := &indexer{
-		segments: stored.Segments, snapshotDistance: minSnapshotDistance, notesVersion: notesVersion{itemCount: -1},
+		segments: stored.Segments, discarded: slices.Clip(stored.Discarded), snapshotDistance: minSnapshotDistance, notesVersion: notesVersion{itemCount: -1},
 		awaitsNotes: map[history.Segment]bool{}, fileErrors: map[history.Segment]error{},
 		files: fileChecker{}, damagedPaths: map[string]bool{},
 	}
@@ -198,9 +200,13 @@ func (s *shardArchive) newIndexer() *indexer {
 	}
 	// The brokers' history usually supersedes the segment that this closes.
 	i.beforeGap = func() {
-		if !i.archive.getCatalog().Indexed.isAfter(i.cursor) {
+		if i.onGap = nil; !i.archive.getCatalog().Indexed.isAfter(i.cursor) {
 			i.recorder.CloseSegment()
 			i.mergeSegments()
+			earlier, timeline, erasureCount := slices.Clone(i.segments), i.cursor.Timeline, i.state.Status().ErasureCount
+			i.onGap = func(before, _ *ledger.Snapshot) {
+				i.err = errors.Join(i.err, i.keepDiscardedNotes(earlier, timeline, erasureCount, before.Position()))
+			}
 		}
 	}
 	return i
@@ -222,6 +228,7 @@ func (i *indexer) mergeSegments() {
 func (i *indexer) storeCatalog() error {
 	content := *i.archive.getCatalog()
 	content.Segments, content.Fetched = slices.Clone(i.segments), new(content.getFetched())
+	content.Discarded = slices.Clone(i.discarded)
 	if i.fetched.isAfter(*content.Fetched) {
 		content.Fetched = new(i.fetched)
 	}
@@ -265,7 +272,7 @@ func (i *indexer) applyErasures() error {
 	segments := i.archive.getCatalog().listSegments()
 	// An account that only the discarded history had cannot be erased, so a new timeline suffices.
 	if i.state.Status().ErasureCount != i.erasureCount || i.cursor.Timeline != i.cleanedTimeline {
-		if err := i.deleteDiscardedNotes(); err != nil {
+		if err := errors.Join(i.deleteDiscardedNotes(), i.eraseDiscardedNotes()); err != nil {
 			return err
 		}
 		i.cleanedTimeline = i.cursor.Timeline
@@ -313,8 +320,8 @@ func (i *indexer) fetchOpenNotes(ctx context.Context, source Source, current *hi
 		if err != nil && !hasCode(err, protocol.CodeNotFound) {
 			return fmt.Errorf("fetch the notes of shard %d: %w", i.archive.id, err)
 		}
-		if segment.Start.EntryCount >= current.Open.End.EntryCount {
-			return nil // the brokers have closed the segment, and the next round fetches its file
+		if segment.Start.EntryCount >= current.Open.End.EntryCount || segment.End.Generation != current.Open.End.Generation {
+			return nil // the brokers have closed or discarded the segment, and the next round files its notes
 		}
 	}
 	if err := i.archive.writeOpenNotes(segment, records); err != nil {

@@ -1,0 +1,136 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"slices"
+
+	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/storage/history"
+)
+
+// discardedSegment is a segment that a restore, an override or a rollback has removed from the history. Its
+// file stays in shardArchive.discardedNotes for as long as its entries, because their events need its notes.
+type discardedSegment struct {
+	history.Segment
+	// Timeline is the last one whose history had the segment.
+	Timeline uint64 `json:"timeline"`
+	// ErasureCount is that of the ledger at the end of Timeline.
+	ErasureCount uint64 `json:"erasure_count"`
+}
+
+// keepDiscardedNotes follows a gap from the state before, whose history had the segments earlier.
+func (i *indexer) keepDiscardedNotes(earlier []catalogSegment, timeline, erasureCount uint64, before ledger.Position) (err error) {
+	after := i.state.Position()
+	if after.Generation == before.Generation && after.EntryCount > before.EntryCount && !i.timeline.followsRollback {
+		return nil
+	}
+	i.mergeSegments()
+	for _, segment := range earlier {
+		if slices.ContainsFunc(i.segments, func(kept catalogSegment) bool { return kept.Segment == segment.Segment }) {
+			continue
+		}
+		// The events of a damaged file have no notes either way.
+		records, _ := i.archive.store.Read(segment.Segment)
+		// Only a later generation counts the refused erasures.
+		i.removeErasedNotes(records, after.Generation <= before.Generation || erasureCount != i.state.Status().ErasureCount)
+		if records = slices.DeleteFunc(records, func(record history.Record) bool { return !hasNotes(record) }); len(records) > 0 {
+			err = errors.Join(err, i.archive.discardedNotes.Write(segment.Segment, records, nil))
+			i.discarded = append(i.discarded, discardedSegment{segment.Segment, timeline, erasureCount})
+		}
+	}
+	return err
+}
+
+func hasNotes(record history.Record) bool {
+	return slices.ContainsFunc(record.Items, func(item history.Item) bool { return len(item.Note) > 0 })
+}
+
+// removeErasedNotes reports whether it has changed records. Entry counts of two histories are not comparable, so an erasure
+// covers all of them. The ledger only counts the erasure of an account that it lacks, so includesUnknown covers every such account.
+func (i *indexer) removeErasedNotes(records []history.Record, includesUnknown bool) bool {
+	var erasures []history.Erasure
+	for _, erasure := range i.recorder.GetCatalog().Erasures {
+		erasures = append(erasures, history.Erasure{Account: erasure.Account, EntryCount: math.MaxUint64})
+	}
+	for _, record := range records {
+		if _, exists := i.state.FindAccountIndex(record.Account); includesUnknown && !exists {
+			erasures = append(erasures, history.Erasure{Account: record.Account, EntryCount: math.MaxUint64})
+		}
+	}
+	return history.EraseNotes(records, erasures)
+}
+
+// eraseDiscardedNotes deletes a damaged file, which may hold erased notes.
+func (i *indexer) eraseDiscardedNotes() (err error) {
+	store := i.archive.discardedNotes
+	for _, segment := range i.discarded {
+		records, readErr := store.Read(segment.Segment)
+		_, isSystemError := errors.AsType[*fs.PathError](readErr)
+		switch {
+		case errors.Is(readErr, fs.ErrNotExist):
+		case isSystemError:
+			err = errors.Join(err, readErr)
+		case readErr != nil:
+			err = errors.Join(err, os.Remove(store.GetPath(segment.Segment)))
+		case i.removeErasedNotes(records, segment.ErasureCount != i.state.Status().ErasureCount):
+			err = errors.Join(err, store.Write(segment.Segment, records, nil))
+		}
+	}
+	return err
+}
+
+// deleteExpiredNotes deletes the discarded notes of the timelines that the retention has deleted, and those that a crash has left unlisted.
+func (i *indexer) deleteExpiredNotes() error {
+	i.discarded = slices.DeleteFunc(slices.Clone(i.discarded), func(segment discardedSegment) bool { return segment.Timeline < i.archive.retainedFrom.Timeline })
+	if !slices.Equal(i.discarded, i.archive.getCatalog().Discarded) {
+		if err := i.storeCatalog(); err != nil {
+			return err
+		}
+	}
+	var segments []history.Segment
+	for _, segment := range i.discarded {
+		segments = append(segments, segment.Segment)
+	}
+	return i.archive.discardedNotes.DeleteOthers(segments, ledger.Position{EntryCount: math.MaxUint64})
+}
+
+func (s *shardArchive) verifyDiscardedNotes(files fileChecker) (damage []error) {
+	for _, segment := range s.getCatalog().Discarded {
+		damage = appendError(damage, files.checkFile(s.discardedNotes.GetPath(segment.Segment), func() error {
+			_, err := s.readDiscardedNotes(segment.Segment)
+			return err
+		}))
+	}
+	return damage
+}
+
+func (s *shardArchive) readDiscardedNotes(segment history.Segment) ([]history.Record, error) {
+	records, err := s.discardedNotes.Read(segment)
+	if err != nil {
+		return nil, fmt.Errorf("%s is damaged or missing, so the text of the references and reasons of discarded writes is lost: %w",
+			s.discardedNotes.GetPath(segment), errors.Unwrap(err))
+	}
+	return records, nil
+}
+
+// findDiscardedNote returns the note of an item of the replayed timeline, if a later one has discarded it.
+func (r *eventReader) findDiscardedNote(key noteKey) []byte {
+	for _, segment := range r.archive.getCatalog().Discarded {
+		if segment.Timeline < r.cursor.Timeline || key.entryCount <= segment.Start.EntryCount || key.entryCount > segment.End.EntryCount {
+			continue
+		}
+		if r.discardedNotes.segment != segment.Segment {
+			records, err := r.archive.readDiscardedNotes(segment.Segment)
+			if err != nil {
+				r.addDamage(segment, func() error { return err })
+			}
+			r.discardedNotes = newNoteIndex(segment.Segment, records)
+		}
+		return r.discardedNotes.notes[key]
+	}
+	return nil
+}

@@ -1,0 +1,85 @@
+package archive
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+)
+
+// discardTwoWrites archives a deposit in a closed segment and one in the open segment, and then loses both.
+// A restore from an older copy discards archived entries as an override does.
+func discardTwoWrites(t *testing.T, accountSurvives bool, beforeBackup func(*testCluster)) (c *testCluster, directory string) {
+	c, directory = newTestCluster(t, 1), t.TempDir()
+	c.upgradeToLatest()
+	if accountSurvives {
+		c.writeTexts(testPayer, "kept")
+	}
+	c.backUp(directory)
+	older := copyArchive(t, directory)
+	c.writeTexts(testPayer, "private")
+	c.now = c.now.Add(time.Minute)
+	c.writeTexts(testPayer, "private")
+	c.backUp(directory)
+	testutil.RequireEqual(t, "count of references before the loss", c.countPrivateReferences(directory), 2)
+	c.restore(older, RestoreOptions{})
+	c.runSteps(100)
+	beforeBackup(c)
+	c.backUp(directory)
+	return c, directory
+}
+
+func (c *testCluster) countPrivateReferences(directory string) (count int) {
+	for _, event := range testutil.Must(c.listEvents(directory, EventCursor{})) {
+		if strings.HasPrefix(event.Reference, "private") {
+			count++
+		}
+	}
+	return count
+}
+
+func TestEventsKeepTheReferenceOfADiscardedWrite(t *testing.T) {
+	for _, accountSurvives := range []bool{false, true} {
+		c, directory := discardTwoWrites(t, accountSurvives, func(*testCluster) {})
+		c.runSteps(100)
+		c.backUp(directory)
+		testutil.RequireEqual(t, "count of references after the loss", c.countPrivateReferences(directory), 2)
+		testutil.RequireNoError(t, tryAudit(t, directory))
+
+		c.updateArchive(directory, func(writer *Writer) {
+			writer.Retention = time.Nanosecond
+			testutil.RequireNoError(t, writer.Summarize(t.Context(), c))
+		})
+		testutil.RequireEqual(t, "files with the text after the retention", strings.Join(findText(directory, "private"), " "), "")
+		testutil.RequireNoError(t, tryAudit(t, directory))
+	}
+}
+
+func TestErasureReachesTheNotesOfDiscardedWrites(t *testing.T) {
+	for _, accountSurvives := range []bool{false, true} {
+		erase := func(c *testCluster) { c.eraseAccount(testPayer) }
+		_, directory := discardTwoWrites(t, accountSurvives, erase)
+		testutil.RequireEqual(t, "files with the text after an erasure in the gap", strings.Join(findText(directory, "private"), " "), "")
+
+		c, directory := discardTwoWrites(t, accountSurvives, func(*testCluster) {})
+		erase(c)
+		c.backUp(directory)
+		testutil.RequireEqual(t, "files with the text after a later erasure", strings.Join(findText(directory, "private"), " "), "")
+		testutil.RequireNoError(t, tryAudit(t, directory))
+	}
+}
+
+func TestMissingNotesOfDiscardedWritesAreReported(t *testing.T) {
+	c, directory := discardTwoWrites(t, true, func(*testCluster) {})
+	path := testutil.Must(filepath.Glob(filepath.Join(directory, "*", "discarded-notes", "*.history")))[0]
+	testutil.RequireNoError(t, os.Remove(path))
+	_, eventsErr := c.listEvents(directory, EventCursor{})
+	for _, err := range []error{eventsErr, tryAudit(t, directory)} {
+		if err == nil || !strings.Contains(err.Error(), path) {
+			t.Errorf("the error is %v, expected one that names %s", err, path)
+		}
+	}
+}
