@@ -8,8 +8,9 @@ the operator had not agreed to lose. A repeat after a lost reply answered 409. A
 **Cause.** Neither stored an outcome, because both had to work while shard 0 does not serve.
 
 **Fix.** The entry that starts the generation also stores the call's ID, in the overridden shard itself, and the chosen broker looks for it in its own replica first. A refusal is stored in that shard too.
-While the shard does not serve, it cannot be, so the answer is 504. The removal of a host is now stored like a change of the settings.
+While the shard does not serve, it cannot be, so the answer is 504, as for every admin write that may be repeated.
+`broker override` therefore tried for 30 s if the chosen broker was down, and ended with `unknown`. It now refuses that case before it sends or records anything. The removal of a host is now stored like a change of the settings.
 
-**Cost.** `gateway remove` of a host needs shard 0. `broker override` for a broker that is down tries for 30 s before it fails.
+**Cost.** `gateway remove` of a host needs shard 0.
 
-**Tests.** `TestLateCopyOfAnOverrideStartsNoGeneration` and `TestLateCopyOfTheRemovalOfAGatewayHostRemovesNoLaterOne`.
+**Tests.** `TestLateCopyOfAnOverrideStartsNoGeneration`, `TestOverrideFromAStoppedBrokerSaysThatItHasNoEffect` and `TestLateCopyOfTheRemovalOfAGatewayHostRemovesNoLaterOne`.

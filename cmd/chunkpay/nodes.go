@@ -1,10 +1,12 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -14,6 +16,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/authority"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
 )
 
 // configureNodeCommand makes command take the ID of a node, call run, and print
@@ -66,7 +69,7 @@ func newBrokerAddCommand() *cobra.Command {
 		if err := authority.AddNode(settings, config.RoleBroker, node); err != nil {
 			return "", err
 		}
-		change := admin.BrokerChange{Address: node.Address, Member: admin.Member{Zone: node.Zone, Spare: *spare}}
+		change := admin.BrokerChange{Address: node.Address, RemovedIDs: authority.ListRemovedBrokers(settings), Member: admin.Member{Zone: node.Zone, Spare: *spare}}
 		return fmt.Sprintf("Broker %d is a member. Start it with: chunkpay broker --id %d", id, id), client.SetBroker(command.Context(), id, change)
 	})
 }
@@ -95,11 +98,30 @@ func newBrokerRemoveCommand() *cobra.Command {
 		Example: "  chunkpay broker drain 1 && chunkpay broker remove 1",
 	}
 	return configureNodeCommand(command, func(client *adminclient.Client, settings *config.Cluster, id uint16) (string, error) {
+		if err := checkBrokerHasExisted(command.Context(), client, settings, id); err != nil {
+			return "", err
+		}
 		if err := client.RemoveBroker(command.Context(), id); err != nil {
 			return "", err
 		}
 		return fmt.Sprintf("Broker %d is removed, and can be stopped.", id), settings.RemoveNode(config.Identity{Role: config.RoleBroker, ID: id})
 	})
+}
+
+// checkBrokerHasExisted accepts a removed broker that has left its certificate, so that a removal can be repeated.
+func checkBrokerHasExisted(ctx context.Context, client *adminclient.Client, cluster *config.Cluster, id uint16) error {
+	if _, err := cluster.FindNode(config.Identity{Role: config.RoleBroker, ID: id}); err == nil || slices.Contains(authority.ListRemovedBrokers(cluster), id) {
+		return nil
+	}
+	settings, err := client.GetSettings(ctx)
+	if err != nil || slices.ContainsFunc(settings.Brokers, func(broker wire.BrokerAddress) bool { return broker.ID == id }) {
+		return err
+	}
+	status, err := client.GetBestStatus(ctx)
+	if err == nil && !slices.ContainsFunc(status.Brokers, func(broker admin.BrokerStatus) bool { return broker.ID == id }) {
+		return fmt.Errorf("the cluster has no broker %d", id)
+	}
+	return err
 }
 
 func newGatewayAddCommand() *cobra.Command {

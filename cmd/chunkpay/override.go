@@ -60,6 +60,9 @@ func newBrokerOverrideCommand() *cobra.Command {
 			command.PrintErrf("\n%s\n\n", overrideRisks)
 			return "", errors.New("nothing was changed; repeat with --accept-data-loss to override")
 		}
+		if !slices.ContainsFunc(client.ListStatusViews(command.Context()), func(view adminclient.StatusView) bool { return reachesBroker(view.Status, id) }) {
+			return "", fmt.Errorf("nothing was changed, because no broker reaches broker %d", id)
+		}
 		request := admin.Override{Broker: id, AcceptDataLoss: true, MinGeneration: max(*minGeneration, findNextGeneration(cluster, selected))}
 		// It is recorded first, because an override can take effect without a reply.
 		if err := cluster.RecordOverride(request.MinGeneration); err != nil {
@@ -84,6 +87,11 @@ func newBrokerOverrideCommand() *cobra.Command {
 		}
 		return strings.Join(append(lines, fmt.Sprintf("Broker %d serves %d overridden shards.", id, len(selected))), "\n"), nil
 	})
+}
+
+// reachesBroker is false if status is nil.
+func reachesBroker(status *admin.Status, id uint16) bool {
+	return status != nil && slices.ContainsFunc(status.Brokers, func(broker admin.BrokerStatus) bool { return broker.ID == id && broker.Reachable })
 }
 
 // findNextGeneration returns one that neither shards nor an earlier command has had. A repeated

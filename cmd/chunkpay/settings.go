@@ -55,8 +55,14 @@ func newSettingsCommand() *cobra.Command {
 		maps.DeleteFunc(changes, func(name string, _ func(*admin.Settings)) bool { return !flags.Changed(name) })
 		var applyChanges func(*admin.Settings)
 		var signingKey uint16
+		var keyErr error
 		if len(changes) > 0 {
 			applyChanges = func(s *admin.Settings) {
+				// A key below the signing key may have been retired by an earlier run.
+				if flags.Changed("retire-key") && !s.HasKey(*retiredKey) && (*retiredKey == 0 || *retiredKey > s.KeyID) {
+					keyErr = fmt.Errorf("key %d has never been published, so no setting but the rollout was changed", *retiredKey)
+					return
+				}
 				for _, change := range changes {
 					change(s)
 				}
@@ -74,6 +80,7 @@ func newSettingsCommand() *cobra.Command {
 		default:
 			settings, err = client.UpdateSettings(command.Context(), applyChanges)
 		}
+		err = errors.Join(keyErr, err)
 		// A later key has signed nothing, and a rotation may still need its file.
 		if err == nil && flags.Changed("retire-key") && *retiredKey < signingKey {
 			err = removeOriginKey(command, *retiredKey)

@@ -810,6 +810,12 @@ components:
       additionalProperties: false
       properties:
         address: {type: string, description: Required for a new broker.}
+        removed_ids:
+          type: array
+          items: {type: integer, minimum: 0, maximum: 65535}
+          description: >-
+            The brokers that were removed before the upgrade to 0.5, which may be none. If an earlier release has changed the settings,
+            the first addition of a broker needs it. Later ones ignore it.
         zone: {type: string}
         spare: {type: boolean}
         draining: {type: boolean}

@@ -55,6 +55,8 @@ type SettingsRequest struct {
 	TitleWidths []any `json:"title_widths,omitzero"`
 	// ChangeID is set by the broker, and is equal for all attempts of one call. It may be empty.
 	ChangeID string `json:"-"`
+	// RemovedBrokerIDs is set by the broker, to BrokerChange.RemovedIDs.
+	RemovedBrokerIDs []uint16 `json:"-"`
 }
 
 // Windows are the durations in the life of a chain. In a change, 0 keeps the current value.

@@ -81,6 +81,9 @@ type Member struct {
 type BrokerChange struct {
 	// Address is required for a broker that the cluster does not know.
 	Address string `json:"address,omitempty"`
+	// RemovedIDs lists the brokers that a release before 0.5.0 has removed, of which the ledger has no record. It is nil if they are
+	// unknown. A cluster that such a release has changed adds no broker until it has received the list, and ignores it afterwards.
+	RemovedIDs []uint16 `json:"removed_ids,omitzero"`
 	Member
 }
 

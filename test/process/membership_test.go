@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/config/authority"
 	"github.com/novellastream/chunkpay/internal/load/cluster"
 	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
@@ -154,15 +156,44 @@ func TestAdminAPIRefusesAnIDThatTheReleaseHasRemoved(t *testing.T) {
 	t.Parallel()
 	current := clustertest.BuildExecutable(t)
 	h := startClusterWith(t, cluster.Options{GatewayCount: 1, Executable: clustertest.BuildRelease(t), Configure: func(settings *config.Cluster) { settings.ShardCount = 1 }})
-	change := admin.BrokerChange{Address: "127.0.0.1:1", Member: admin.Member{Spare: true}}
+	addresses := testutil.Must(h.ReserveAddresses(3))
+	change := admin.BrokerChange{Address: addresses[0], Member: admin.Member{Spare: true}}
+	// These are the steps of the release's `broker add` and `broker remove`.
+	directory := testutil.Must(config.Load(h.Config.Directory))
+	testutil.RequireNoError(t, authority.AddNode(directory, config.RoleBroker, config.Node{ID: 9, Address: addresses[0], AdminAddress: addresses[1]}))
 	testutil.RequireNoError(t, h.admin.SetBroker(h.ctx, 9, change))
-	testutil.RequireNoError(t, h.admin.RemoveBroker(h.ctx, 9))
+	testutil.RequireNoError(t, errors.Join(h.admin.RemoveBroker(h.ctx, 9), directory.RemoveNode(cluster.Broker(9))))
 	h.restartInTurn(current, h.ListRole(config.RoleBroker))
-	var violation error
-	if err := h.admin.SetBroker(h.ctx, 9, change); err == nil {
-		violation = errors.New("broker 9 was added again")
-	} else {
-		requireCode(t, err, protocol.CodeConflict)
+	h.requireOutput("settings --price 200", true, "")
+	requireCode(t, h.admin.SetBroker(h.ctx, 9, change), protocol.CodeConflict)
+
+	// The command tells the cluster which IDs have a certificate.
+	h.requireOutput(fmt.Sprintf("broker add 10 --spare --address %s --admin-address %s", addresses[1], addresses[2]), true, "is a member")
+	requireCode(t, h.admin.SetBroker(h.ctx, 9, change), protocol.CodeConflict)
+	testutil.RequireNoError(t, h.admin.SetBroker(h.ctx, 11, change))
+}
+
+func TestCommandsRefuseAnIDThatNeverExistedOrIsRepeated(t *testing.T) {
+	t.Parallel()
+	h := startOneShard(t)
+	_, err := h.admin.UpdateSettings(h.ctx, func(settings *admin.Settings) {
+		settings.Brokers = append(settings.Brokers, wire.BrokerAddress{ID: 1, Address: "127.0.0.1:1"})
+	})
+	if refusal, _ := errors.AsType[*protocol.Error](err); refusal == nil || refusal.Reason != protocol.CodeInvalidArgument {
+		t.Errorf("settings with a repeated broker ID ended with %v, expected invalid_argument", err)
 	}
-	testutil.ExpectBug(t, "K196", violation)
+	for line, expected := range map[string]string{"broker remove 9": "has no broker 9", "settings --retire-key 7 --price 300": "key 7 has never been published"} {
+		if output, err := h.runCommand(line); err == nil || !strings.Contains(output, expected) {
+			t.Errorf("%s ended with %v, expected a failure with %q: %s", line, err, expected, output)
+		}
+	}
+	testutil.RequireEqual(t, "price", testutil.Must(h.admin.GetSettings(h.ctx)).Price, price)
+
+	h.requireOutput("rotate-key --delay 0s", true, "Key 2 signs")
+	addresses := testutil.Must(h.ReserveAddresses(2))
+	h.requireOutput(fmt.Sprintf("broker add 9 --spare --address %s --admin-address %s", addresses[0], addresses[1]), true, "is a member")
+	for range 2 {
+		h.requireOutput("broker remove 9", true, "is removed")
+		h.requireOutput("settings --retire-key 1 --force", true, "2 of [2]")
+	}
 }

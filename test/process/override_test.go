@@ -151,6 +151,18 @@ func TestSecondOverrideThroughTheAPIRefusesTheChainsOfTheFirst(t *testing.T) {
 	h.requireBalancedAudit()
 }
 
+func TestOverrideFromAStoppedBrokerSaysThatItHasNoEffect(t *testing.T) {
+	t.Parallel()
+	h := startOneShard(t)
+	h.requireBalancedAudit()
+	testutil.RequireNoError(t, errors.Join(h.Kill(cluster.Broker(2)), h.Kill(cluster.Broker(3))))
+	h.waitUntil("the shard has no leader", func() bool { return testutil.Must(h.admin.GetStatus(h.ctx)).Shards[0].Leader == 0 })
+	if output, err := h.runCommand("broker override 2 --accept-data-loss"); err == nil || !strings.Contains(output, "nothing was changed, because no broker reaches broker 2") {
+		t.Errorf("the override ended with %v: %s", err, output)
+	}
+	testutil.RequireEqual(t, "override_generation", testutil.Must(config.Load(h.Config.Directory)).OverrideGeneration, 0)
+}
+
 func TestReconcileAcceptsTheRepeatOfADepositThatAnOverrideLost(t *testing.T) {
 	t.Parallel()
 	h := startOneShard(t)

@@ -55,7 +55,7 @@ func (c *Service) setBroker(ctx context.Context, id uint16, change admin.BrokerC
 		return changeOnBroker(ctx, c, uint16(leader.Node), setMemberMethod, conditional)
 	}
 	current.Brokers = append(others, address)
-	if _, failure := c.ReplaceSettings(ctx, admin.SettingsRequest{Settings: *current}); failure != nil {
+	if _, failure := c.ReplaceSettings(ctx, admin.SettingsRequest{Settings: *current, RemovedBrokerIDs: change.RemovedIDs}); failure != nil {
 		return failure
 	}
 	if failure := changeOnBroker(ctx, c, uint16(leader.Node), setMemberMethod, conditional); failure != nil {

@@ -7,22 +7,8 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/config/auth"
-	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/protocol"
 )
-
-// maxRemovedBrokerCount keeps the record within op.MaxPayloadSize.
-const maxRemovedBrokerCount = 512
-
-// ListOmittedBrokers returns the IDs of the brokers of listed that other lacks.
-func ListOmittedBrokers(listed, other *admin.Settings) (ids []uint16) {
-	for _, broker := range listed.Brokers {
-		if !slices.ContainsFunc(other.Brokers, func(address wire.BrokerAddress) bool { return address.ID == broker.ID }) {
-			ids = append(ids, broker.ID)
-		}
-	}
-	return ids
-}
 
 // KeyCheck returns the reason to refuse the keys or the brokers of next, or nil.
 type KeyCheck func(ctx context.Context, current, next *admin.Settings) *protocol.Error
@@ -45,6 +31,9 @@ func (s *Store) Replace(ctx context.Context, request admin.SettingsRequest, getO
 			return &settings, nil // An earlier attempt has made this change.
 		}
 		next, failure := s.buildNextSettings(current, &settings, getOrder())
+		if failure == nil {
+			failure = next.recordBrokerChange(&current.storedSettings, request.RemovedBrokerIDs)
+		}
 		if failure == nil && !request.Force {
 			failure = current.checkRetirement(&settings, s.Clock.Now())
 		}
@@ -82,13 +71,6 @@ func (s *Store) buildNextSettings(current *Active, settings *admin.Settings, ord
 		settings.RolloutSetAtMillis = max(s.Clock.Now().UnixMilli(), current.RolloutSetAtMillis+1, order.IssuedAtMillis, current.Order.IssuedAtMillis)
 	}
 	next := &storedSettings{Settings: *settings, SealTimes: current.computeSealTimes(s.Clock.Now())}
-	for _, id := range ListOmittedBrokers(settings, &current.Settings) {
-		if slices.Contains(current.RemovedBrokerIDs, id) {
-			return nil, protocol.Errorf(protocol.CodeConflict, "ID %d has belonged to a removed broker, whose host could still answer for it; choose an ID that has never been used", id)
-		}
-	}
-	removedIDs := slices.Concat(current.RemovedBrokerIDs, ListOmittedBrokers(&current.Settings, settings))
-	next.RemovedBrokerIDs = removedIDs[max(0, len(removedIDs)-maxRemovedBrokerCount):]
 	next.Windows, next.SealDeadlines = admin.Windows{}, current.retainSealDeadlines(settings)
 	next.AwaitsKeyCheck = current.AwaitsKeyCheck && settings.KeyID == current.KeyID
 	if settings.RolloutSetAtMillis == current.RolloutSetAtMillis {

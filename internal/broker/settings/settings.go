@@ -60,6 +60,8 @@ type storedSettings struct {
 	ChangeIDs []string `json:"change_ids,omitempty"`
 	// RemovedBrokerIDs has the latest IDs that have left Brokers, oldest first.
 	RemovedBrokerIDs []uint16 `json:"removed_broker_ids,omitempty"`
+	// HasAllRemovals is false if a release before 0.5.0 has written the record, and nobody has reported its removals.
+	HasAllRemovals bool `json:"has_all_removals,omitempty"`
 }
 
 // Active is an immutable version of the settings.

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/keystore"
@@ -64,10 +65,24 @@ func AddNode(cluster *config.Cluster, role config.Role, node config.Node) error 
 	return EnsureNodeCertificate(cluster, identity)
 }
 
+// ListRemovedBrokers returns the IDs of the brokers that have a certificate in the cluster directory, and are not listed. The result is not nil.
+func ListRemovedBrokers(cluster *config.Cluster) []uint16 {
+	ids := []uint16{}
+	names, _ := fs.Glob(os.DirFS(cluster.KeyFiles().ResolvePath(".")), "broker-*.crt") // The pattern is valid.
+	for _, name := range names {
+		if identity, err := config.ParseIdentity(strings.TrimSuffix(name, ".crt")); err == nil {
+			if _, err := cluster.FindNode(identity); err != nil {
+				ids = append(ids, identity.ID)
+			}
+		}
+	}
+	return ids
+}
+
 // checkBrokerIDIsUnused refuses the ID of a removed broker. Certificates cannot be revoked, so the removed host
 // could return and answer for the new one, with a log that lacks what the new one has acknowledged.
 func checkBrokerIDIsUnused(cluster *config.Cluster, identity config.Identity) error {
-	if _, err := os.Stat(cluster.KeyFiles().ResolvePath(identity.String() + ".crt")); err == nil && identity.Role == config.RoleBroker {
+	if identity.Role == config.RoleBroker && slices.Contains(ListRemovedBrokers(cluster), identity.ID) {
 		return fmt.Errorf("ID %d has belonged to a removed broker, whose host could still answer for it; choose an ID that has never been used", identity.ID)
 	}
 	return nil
