@@ -38,8 +38,15 @@ The check needs 3 s between the last entry of the old disks and their restart. A
 A tester of this fix found two gaps. With clocks that were corrected backwards, the segment began earlier than the archive's entry, and the comparison was `>` in place of `!=`. And disks of release 0.4, which are the only way to undo an upgrade, start no segment.
 The archive now records the ledger version, and refuses a lower one in the same generation. `TestStoppedBackupNoticesARollbackOfTheVersionOrTheClocks` shows both.
 
-What remains is a rollback to disks of an earlier release whose shards have the archive's version when the backup returns. Those brokers have recorded nothing at the fork, and a released program cannot be changed.
-`TestStoppedBackupNoticesARollbackBeforeTheUpgrade` is expected to fail.
+A second upgrade of such disks regained the version. But the first upgrade has ended a segment in the archive, so the backup now also requires the start of its own last segment to be a boundary of the snapshot.
+`TestStoppedBackupNoticesARepeatedUpgrade` shows it.
+
+## What remains
+
+- The archive itself is below version 4, as between the upgrade of the backup and that of the brokers. Those brokers record nothing at the fork, and a released program cannot be changed.
+  `TestStoppedBackupNoticesARollbackBeforeTheUpgrade` is expected to fail.
+- The restart leaves no pause, which in practice needs clocks that were set back with the disks. An entry that marks the first leader after a start of all replicas would close this. It needs a new operation in every election, and was not built.
+  `TestStoppedBackupNoticesARollbackWithoutAPause` is expected to fail.
 
 ## Tests
 

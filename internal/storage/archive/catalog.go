@@ -22,6 +22,8 @@ type catalog struct {
 	Indexed Cursor `json:"indexed"`
 	// LedgerVersion is that of the state Indexed, or 0 in a catalog of an earlier release.
 	LedgerVersion uint16 `json:"ledger_version,omitempty"`
+	// OpenStartCount is the entry count at which the open segment of the state Indexed starts, or 0 if replicas need not agree on it.
+	OpenStartCount uint64 `json:"open_start_count,omitempty"`
 	// Fetched is the state up to which the files and notes have been fetched, or nil in a catalog of release 0.3 or 0.4.
 	Fetched *Cursor `json:"fetched,omitempty"`
 	// FileRevisions counts, by name, the writes of each mutableFile. It is replaced, never modified.

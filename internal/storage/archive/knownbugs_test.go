@@ -30,3 +30,13 @@ func TestStoppedBackupNoticesARollbackBeforeTheUpgrade(t *testing.T) {
 	}
 	testutil.ExpectBug(t, "K77", violation)
 }
+
+// The clocks return to the time of the disks, as those of a virtual machine's snapshot can.
+func TestStoppedBackupNoticesARollbackWithoutAPause(t *testing.T) {
+	var violation error
+	if err := fetchAfterRollback(t, (*testCluster).upgradeToLatest, func(*testCluster) {}, time.Second); !errors.Is(err, ErrRolledBack) {
+		testutil.RequireNoError(t, err)
+		violation = errors.New("the backup follows shards that were rolled back, and restarted within 3 s of their last entry")
+	}
+	testutil.ExpectBug(t, "K77", violation)
+}

@@ -45,7 +45,8 @@ func (w *Writer) checkFork(shard *shardArchive, position ledger.Position, outlin
 		return false, nil
 	}
 	// The disks from before an upgrade start no such segment, but a version never falls within one history.
-	if archived := shard.getCatalog(); archived.Indexed.Timeline == last.number && outline.version < archived.LedgerVersion {
+	archived := shard.getCatalog()
+	if archived.Indexed.Timeline == last.number && outline.version < archived.LedgerVersion {
 		return w.checkRollback(shard, position, true)
 	}
 	segments := append(slices.Clip(outline.catalog.Closed), outline.catalog.Open)
@@ -62,7 +63,9 @@ func (w *Writer) checkFork(shard *shardArchive, position ledger.Position, outlin
 	} else if endMillis, found := w.findEndTime(shard, last, end); found {
 		isFork = segment.StartMillis > endMillis+history.MaxTimeStep.Milliseconds()
 	}
-	if !isFork {
+	// A history that is upgraded again lacks the boundary at which the archived one was.
+	lacksBoundary := archived.Indexed.Timeline == last.number && segment.Start.EntryCount < archived.OpenStartCount && archived.OpenStartCount < end.EntryCount
+	if !isFork && !lacksBoundary {
 		return false, nil
 	}
 	return w.checkRollback(shard, position, true)

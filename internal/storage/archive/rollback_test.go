@@ -129,6 +129,25 @@ func fetchAfterRollback(t *testing.T, beforeCopy, afterCopy func(*testCluster), 
 	return err
 }
 
+func TestStoppedBackupNoticesARepeatedUpgrade(t *testing.T) {
+	c, directory := newTestCluster(t, 1), t.TempDir()
+	c.upgradeShards()
+	c.runForDuration(10, 10*time.Millisecond)
+	rollBack := c.captureDisks()
+	c.upgradeToLatest()
+	c.runForDuration(10, 10*time.Millisecond)
+	c.backUp(directory)
+	rollBack()
+	c.now = c.now.Add(time.Minute)
+	c.runForDuration(100, 10*time.Millisecond)
+	c.upgradeToLatest()
+	c.updateArchive(directory, func(writer *Writer) {
+		if err := writer.Fetch(t.Context(), c); !errors.Is(err, ErrRolledBack) {
+			t.Errorf("after a rollback and a second upgrade, Fetch returned %v", err)
+		}
+	})
+}
+
 func TestStoppedBackupNoticesARollbackOfTheVersionOrTheClocks(t *testing.T) {
 	if err := fetchAfterRollback(t, (*testCluster).upgradeShards, (*testCluster).upgradeToLatest, time.Minute); !errors.Is(err, ErrRolledBack) {
 		t.Errorf("after a return to the disks from before the upgrade, Fetch returned %v", err)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/storage/history"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -233,7 +234,11 @@ func (i *indexer) storeCatalog() error {
 		content.Fetched = new(i.fetched)
 	}
 	if !content.Indexed.isAfter(i.cursor) {
-		content.Indexed, content.LedgerVersion = i.cursor, i.state.Version()
+		content.Indexed, content.LedgerVersion, content.OpenStartCount = i.cursor, i.state.Version(), 0
+		// An empty segment may follow one that only beforeGap has closed.
+		if open := i.recorder.GetCatalog().Open; content.LedgerVersion >= op.Version4 && open.Start != open.End {
+			content.OpenStartCount = open.Start.EntryCount
+		}
 	}
 	for index := range content.Segments {
 		content.Segments[index].AwaitsNotes = i.awaitsNotes[content.Segments[index].Segment]
