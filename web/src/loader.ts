@@ -18,7 +18,7 @@ import {
   type PlayerRequest,
   type PlayerResponse,
 } from "./player.js";
-import { checkRewrittenRange } from "./ranges.js";
+import { checkAdvertRange, checkRewrittenRange } from "./ranges.js";
 import { findPremiumBitrate, findStitchedPremiumBitrate } from "./renditions.js";
 import { type Chunks, SegmentAssembler, type SendRequest } from "./segment.js";
 import { StitchedKeys } from "./stitched-keys.js";
@@ -312,7 +312,8 @@ export class TitleLoader {
       if (!moved) throw this.#createUnlistedError(url, request.headers.Range);
       return this.#watchIntegrity(request, this.#assembler.assemble(request, moved, [], send));
     });
-    return verified ?? send();
+    if (verified) return verified;
+    return this.#options.rewrittenPlaylists ? checkAdvertRange(request, await send()) : send();
   }
 
   async #readChunks(request: PlayerRequest, chunks: Chunks, send: SendRequest): Promise<HttpResponse> {

@@ -210,7 +210,8 @@ func (p *hlsParser) addReference(site hlsSite, reference Reference) error {
 	if err != nil && reference.IsPlaceholder {
 		reference.URL, err = &url.URL{Path: "placeholder"}, nil
 	}
-	reference.Line = p.line
+	// hls.js and Shaka also apply an EXT-X-BYTERANGE to the init sections before its segment.
+	reference.Line, reference.MayHaveRange = p.line, p.byteRange != nil || site.attribute != "" && strings.Contains(p.hls.lines[p.line-1], "BYTERANGE")
 	p.References, p.hls.sites = append(p.References, reference), append(p.hls.sites, site)
 	return err
 }
@@ -276,8 +277,9 @@ func (p *hlsParser) addURILine(uri string) error {
 	p.rangeEnd = min(max(0, segment.Offset+segment.Size), manifest.MaxFileSize)
 	p.playTime += segment.Duration
 	segment.IsPlaceholder = p.isGap
+	err := p.addReference(hlsSite{text: uri}, segment)
 	p.duration, p.byteRange, p.isGap = nil, nil, false
-	return p.addReference(hlsSite{text: uri}, segment)
+	return err
 }
 
 // RewriteHLS returns the playlist with LF line ends, and with each URI replaced

@@ -54,6 +54,8 @@ type Reference struct {
 	IsOptional bool
 	// IsPlaceholder marks a gap or a preload hint. Its file is no part of the title, but some players load it.
 	IsPlaceholder bool
+	// MayHaveRange marks an HLS reference to which some player applies a byte range, even if Size is WholeFile.
+	MayHaveRange bool
 	// IsIndexed marks a Segment that is a whole Representation. If it is an MP4
 	// file, its sidx box lists the subsegments.
 	IsIndexed bool

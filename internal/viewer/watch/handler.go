@@ -64,6 +64,10 @@ func (v *Viewer) handleRequest(writer http.ResponseWriter, request *http.Request
 		if v.stitching != nil && hasKeyPrefix && current.isUnknown && !isDocument(current.role) {
 			current.role = playlist.Key
 		}
+		// The player may have its playlist from before a restart.
+		if v.stitching != nil && current.isUnknown && current.role == playlist.Segment && current.titlePath == "" {
+			current.mayBeUnlisted = v.stitching.isAdvert(target)
+		}
 		current.localRoot = "http://" + request.Host + v.pathPrefix
 		upstream := v.routes.applyClonedHost(target)
 		// Unverified media comes only from the host for which it was admitted, since a steering server can name any.
@@ -85,6 +89,9 @@ func (v *Viewer) serveResource(current *exchange) error {
 	err := v.serveVerified(current)
 	if errors.Is(err, manifest.ErrNotListed) && current.mayBeUnlisted && !current.writer.isHeaderSent {
 		clear(current.writer.Header())
+		if start, last, isClosed := parseClosedRange(current.request); isClosed && v.stitching != nil && current.role != playlist.Key {
+			return v.serveAdvertRange(current, start, last)
+		}
 		return v.servePlain(current)
 	}
 	return err

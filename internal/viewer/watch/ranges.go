@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
 
 	"github.com/novellastream/chunkpay/internal/media/playlist"
 )
@@ -16,9 +17,8 @@ func (v *Viewer) checkStitchedRange(current *exchange, file io.ReadSeeker) error
 	if err != nil {
 		return err
 	}
-	var start, last int64
-	// A stitched document has no open range, so such a request is a seek of the player itself.
-	if count, _ := fmt.Sscanf(current.request.Header.Get("Range"), "bytes=%d-%d", &start, &last); count < 2 || start < 0 || start > last || start >= size {
+	start, last, isClosed := parseClosedRange(current.request)
+	if !isClosed || start >= size {
 		return nil
 	}
 	end := min(last, size-1) + 1
@@ -38,6 +38,13 @@ func (v *Viewer) checkStitchedRange(current *exchange, file io.ReadSeeker) error
 		return err
 	}
 	return fmt.Errorf("bytes %d-%d of %s are neither whole chunks of the manifest, nor the file's start or index", start, last, current.titlePath)
+}
+
+// parseClosedRange returns the range that a stitcher may have chosen. A stitched
+// document has no open range, so such a request is a seek of the player itself.
+func parseClosedRange(request *http.Request) (start, last int64, isClosed bool) {
+	count, _ := fmt.Sscanf(request.Header.Get("Range"), "bytes=%d-%d", &start, &last)
+	return start, last, count == 2 && start >= 0 && start <= last
 }
 
 // isAlignedRange reports whether the range from start to end consists of whole chunks. The first of several may be
@@ -63,5 +70,9 @@ func startsWithIndex(file io.ReadSeeker, start, end int64) (bool, error) {
 		return false, err
 	}
 	_, err := io.ReadFull(file, header)
-	return string(header[4:]) == "sidx" || string(header[:4]) == "\x1c\x53\xbb\x6b", err
+	return isIndexHeader(string(header)), err
+}
+
+func isIndexHeader(header string) bool {
+	return header[4:8] == "sidx" || header[:4] == "\x1c\x53\xbb\x6b"
 }

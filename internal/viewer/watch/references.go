@@ -39,6 +39,7 @@ func (v *Viewer) recordReference(served *servedPlaylist, uri *url.URL, reference
 	case served.isStitched:
 		// A key under a base passes only by its size, since the stitcher could also name its URL as a segment.
 		learned.mayBeUnlisted = learned.titlePath == "" && v.stitching.isAdvert(target)
+		learned.hasStitchedRange = reference.MayHaveRange && role.IsMedia()
 		isTitleMedia := learned.titlePath != "" && !playlist.IsPath(learned.titlePath) && (role == playlist.Segment || role == playlist.Init)
 		isRelativePlaceholder := reference.IsPlaceholder && playlist.IsPathRelative(uri)
 		if !learned.mayBeUnlisted && !isTitleMedia && !isRelativePlaceholder && role != playlist.Rendition && role != playlist.Key && role != playlist.Steering {
@@ -87,7 +88,7 @@ func (v *Viewer) addResource(ctx context.Context, target *url.URL, added resourc
 }
 
 // isRelayed reports whether the player loads a resource of an HLS playlist from the Viewer.
-// It loads only adverts, and keys outside the title, directly.
+// It loads only adverts without a stitched range, and keys outside the title, directly.
 func (v *Viewer) isRelayed(loaded resource) bool {
 	switch {
 	case loaded.role == playlist.Asset:
@@ -95,7 +96,7 @@ func (v *Viewer) isRelayed(loaded resource) bool {
 	case loaded.role == playlist.Steering, loaded.role == playlist.Rendition && v.stitching != nil:
 		return true
 	}
-	return loaded.titlePath != "" || loaded.role.IsMedia() && !loaded.mayBeUnlisted
+	return loaded.titlePath != "" || loaded.hasStitchedRange || loaded.role.IsMedia() && !loaded.mayBeUnlisted
 }
 
 // formatPlayerURL returns the URL under which the player loads target.

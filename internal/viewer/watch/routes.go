@@ -32,6 +32,8 @@ type resource struct {
 	imports map[string]string
 	// mayBeUnlisted lets the file reach the player unverified if the manifest does not list it.
 	mayBeUnlisted bool
+	// hasStitchedRange marks media of a stitched playlist whose requests the Viewer must see, to check their ranges.
+	hasStitchedRange bool
 	// isUnknown is set if no playlist of this run has recorded the URL.
 	isUnknown bool
 }
