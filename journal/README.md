@@ -374,3 +374,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K227: after a restore, credited tokens were reported as lost, and lost ones as credited](K227-earnings-after-a-restore.md)
 - [K229: a gateway's control calls kept the brokers' addresses from before a restore](K229-control-calls-after-a-restore.md)
 - [K230: a stitcher composed its own video from byte ranges of an honest advert](K230-ranges-of-an-advert.md)
+- [K231: a concurrent repeat of a broker's removal answered `conflict`](K231-repeated-removal-answers-conflict.md)

@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -133,6 +134,27 @@ func TestBrokerChangeThatWasDelayedAfterItsStartUndoesNoLaterOne(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	response.Body.Close()
 	testutil.RequireEqual(t, "draining", testutil.Must(testutil.Must(h.admin.GetBestStatus(h.ctx)).FindBroker(hungID)).Draining, false)
+}
+
+func TestConcurrentAttemptsOfARemovalAllSucceed(t *testing.T) {
+	t.Parallel()
+	h := startClusterWith(t, cluster.Options{BrokerCount: 4, GatewayCount: 1, Configure: func(settings *config.Cluster) { settings.ShardCount = 1 }})
+	h.requireOutput("broker drain 4", true, "is drained")
+	// Each attempt reads the members, and then waits for the hung broker.
+	testutil.RequireNoError(t, h.Pause(cluster.Broker(4)))
+	var attempts sync.WaitGroup
+	for index := range 3 {
+		connection := h.connectAdmin(index)
+		attempts.Go(func() {
+			if status := connection.callUntilFinal(http.MethodDelete, admin.PathBrokers+"4", "remove", ""); status != http.StatusOK {
+				t.Errorf("attempt %d has status %d, expected 200", index, status)
+			}
+		})
+		time.Sleep(mtls.ControlDialTimeout / 4)
+	}
+	attempts.Wait()
+	testutil.RequireNoError(t, h.Kill(cluster.Broker(4)))
+	testutil.RequireEqual(t, "count of brokers", len(testutil.Must(h.admin.GetSettings(h.ctx)).Brokers), 3)
 }
 
 func TestAdminAPIRefusesAnOmittedMemberAndAUsedID(t *testing.T) {

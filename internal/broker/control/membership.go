@@ -56,6 +56,10 @@ func (c *Service) setBroker(ctx context.Context, id uint16, change admin.BrokerC
 	}
 	current.Brokers = append(others, address)
 	if _, failure := c.ReplaceSettings(ctx, admin.SettingsRequest{Settings: *current, RemovedBrokerIDs: change.RemovedIDs}); failure != nil {
+		// A change since current was read may be that of another attempt, so this refusal must not become the call's outcome.
+		if latest, _ := c.GetSettings(ctx); latest == nil || latest.Revision != current.Revision {
+			return protocol.Errorf(protocol.CodeUnavailable, "the settings may have changed meanwhile: %v", failure)
+		}
 		return failure
 	}
 	if failure := changeOnBroker(ctx, c, uint16(leader.Node), setMemberMethod, conditional); failure != nil {
@@ -67,7 +71,7 @@ func (c *Service) setBroker(ctx context.Context, id uint16, change admin.BrokerC
 // removeBroker deletes the address last, so that every service can reach the broker for as long as it is a member.
 func (c *Service) removeBroker(ctx context.Context, id uint16, current *admin.Settings, leader *replica.Status) *protocol.Error {
 	if findMember(leader.Members, id) != nil {
-		if failure := changeOnBroker(ctx, c, uint16(leader.Node), removeMemberMethod, replica.NodeID(id)); failure != nil {
+		if failure := c.removeMember(ctx, id, leader); failure != nil {
 			return failure
 		}
 	}
@@ -78,6 +82,18 @@ func (c *Service) removeBroker(ctx context.Context, id uint16, current *admin.Se
 		}
 	}
 	return nil
+}
+
+// removeMember succeeds if another attempt has removed the member since leader was read.
+func (c *Service) removeMember(ctx context.Context, id uint16, leader *replica.Status) *protocol.Error {
+	refusal := changeOnBroker(ctx, c, uint16(leader.Node), removeMemberMethod, replica.NodeID(id))
+	if refusal == nil || refusal.Reason.Retryable() {
+		return refusal
+	}
+	if current, failure := c.readMembers(ctx); failure != nil || findMember(current.Members, id) == nil {
+		return failure
+	}
+	return refusal
 }
 
 func removeBrokerAddress(brokers []wire.BrokerAddress, id uint16) []wire.BrokerAddress {

@@ -1,0 +1,10 @@
+# K231: a concurrent repeat of a broker's removal answered `conflict`
+
+**Found by** a tester, which is a model. The removal of a hung broker takes about 2 s. A repeat with the same call ID in that time answered 409, which promises no effect, and later attempts got that stored refusal, although the broker was gone.
+
+**Cause.** Each attempt decided on the members that it had read at its start, and the leader refuses to remove a node that is no member.
+
+**Fix.** After a refusal, the attempt reads the members again, and goes on if the broker has left them. That also works with a leader of release 0.4.
+An addition had the same mistake if another change of the settings followed the first attempt's. It now answers a retryable code if the revision has moved. That twin was found by reading, and has no test of its own.
+
+**Test.** `TestConcurrentAttemptsOfARemovalAllSucceed`, with real processes. The tester's script passes.
