@@ -18,13 +18,14 @@ So a broker of an earlier history cannot revert the settings alone, and a host o
 
 A first attempt waited for `[restore]` to fall in the gateway's file. The tester's script still failed, because the gateway had never read the restore's table, which it need not receive at all.
 
-## What remains
+## A gateway without the new file
 
-A gateway whose file lacks `override_generation` still needs a restart. The manual now names the gateways in that step.
-Without that line, such a gateway sees exactly what it would if a majority of hosts from before a valid restore had booted, and it must not follow those. `TestGatewayWithAnUnchangedFileFollowsAnAbandonedRestore` is expected to fail.
+By its own file and the metadata, such a gateway cannot tell an abandoned restore from a majority of hosts that have missed a valid one, and it must not follow those. That was first taken for a proof that it needs a restart.
+But the brokers differ: after an abandonment their files have `override_generation`, and those of hosts that missed the restore do not. A gateway whose metadata has a higher generation than the serving brokers now asks their leader
+for that value once a second, and uses it like its own. A control method carries it, because a gateway of release 0.4 refuses an unknown packet or field.
 
 A return to old copies of all disks within one generation is covered by `TestMetadataThatNoBrokerHasYieldsToTheLeaderOfItsGeneration`.
 
 ## Tests
 
-`TestGatewayFollowsAnAbandonedRestore`, with real brokers, and `TestMetadataReturnsToALowerGenerationOnlyAfterAnAbandonedRestore`. The tester's script passes.
+`TestGatewayFollowsAnAbandonedRestore`, with real brokers and with or without the new file, `TestGatewayWithAnUnchangedFileFollowsOnlyAnAbandonedRestore`, and `TestMetadataReturnsToALowerGenerationOnlyAfterAnAbandonedRestore`. The tester's script passes.

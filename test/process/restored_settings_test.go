@@ -24,8 +24,10 @@ import (
 )
 
 // connectRouter returns a router like that of a gateway, which keeps running through restores.
-func (h *harness) connectRouter() *router.Router {
-	connected := router.Connect(h.Config, testutil.Must(mtls.LoadNetwork(h.Config, cluster.Gateway(1))), router.Options{Logger: slog.New(slog.DiscardHandler)})
+func (h *harness) connectRouter() *router.Router { return h.connectRouterOf(h.Config) }
+
+func (h *harness) connectRouterOf(settings *config.Cluster) *router.Router {
+	connected := router.Connect(settings, testutil.Must(mtls.LoadNetwork(settings, cluster.Gateway(1))), router.Options{Logger: slog.New(slog.DiscardHandler)})
 	h.t.Cleanup(connected.Close)
 	return connected
 }
@@ -115,12 +117,16 @@ func TestGatewayFollowsAnAbandonedRestore(t *testing.T) {
 	t.Parallel()
 	h := startCluster(t)
 	surviving, earlierPath := h.connectRouter(), filepath.Join(t.TempDir(), "data")
+	separateDirectory := t.TempDir()
+	copyPaths(t, separateDirectory, os.DirFS(h.Config.Directory), config.FileName, "keys")
+	withUnchangedFile := h.connectRouterOf(testutil.Must(config.Load(separateDirectory)))
 	h.requireOutput("backup", true, "Archived")
 	h.applyToBrokers(h.Kill)
 	testutil.RequireNoError(t, os.Rename(h.Config.ResolvePath("data"), earlierPath))
 	h.requireOutput("restore", true, "Restored")
 	h.restartBrokers()
 	h.changePrice(surviving, 110)
+	h.changePrice(withUnchangedFile, 115)
 
 	h.applyToBrokers(h.Kill)
 	testutil.RequireNoError(t, os.RemoveAll(h.Config.ResolvePath("data")))
@@ -130,6 +136,7 @@ func TestGatewayFollowsAnAbandonedRestore(t *testing.T) {
 	testutil.RequireNoError(t, abandoned.Save())
 	h.restartBrokers()
 	h.changePrice(surviving, 120)
+	h.changePrice(withUnchangedFile, 125)
 }
 
 func TestRestoreFollowsTheCurrentBrokersAndKeys(t *testing.T) {

@@ -50,6 +50,14 @@ func Connect(cluster *config.Cluster, network *mtls.Network, options Options) *R
 			loaded := current.Peek()
 			return loaded.Restore.Generation, loaded.OverrideGeneration
 		}
+		options.readOverrideGeneration = func(ctx context.Context, address string) uint16 {
+			id, _ := brokerIDs.Load(address)
+			var answer wire.ControlAnswer[uint16]
+			if network.CallBroker(ctx, config.Node{ID: id.(uint16), Address: address}, wire.MethodReadOverrideGeneration, struct{}{}, &answer) != nil {
+				return 0
+			}
+			return answer.Result
+		}
 		options.followRestore = func(r *Router) {
 			if loaded := current.Peek(); loaded.Restore != listedRestore {
 				// A restore may have moved every broker, and then none of the known ones can tell the new addresses.

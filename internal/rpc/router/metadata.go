@@ -1,6 +1,7 @@
 package router
 
 import (
+	"context"
 	"reflect"
 	"slices"
 	"time"
@@ -10,8 +11,8 @@ import (
 )
 
 // The highest revision of the metadata wins, and its upper 32 bits are the generation. But the disks to which an operator
-// returns from a restore have a lower generation for good. So a generation counts as abandoned if the node's configuration
-// allows that, and the brokers show it. Either alone would let a broker of an earlier history revert the settings.
+// returns from a restore have a lower generation for good. So a generation counts as abandoned if the configuration of the node, or of
+// a serving leader, allows that, and the brokers show it. Either alone would let a broker of an earlier history revert the settings.
 //
 // Within one generation, a rollback of all disks, or a second restore or override that has chosen the same generation,
 // repeats revisions. So metadata that no connected broker has yields to that of the leader after orphanTimeout.
@@ -23,6 +24,8 @@ const (
 	metadataPollInterval = time.Second
 	// orphanTimeout exceeds the time in which a broker reads a change of the settings, or a deposed leader steps down.
 	orphanTimeout = 5 * time.Second
+	// overrideQueryTimeout limits the time for which a hung leader delays the next poll.
+	overrideQueryTimeout = 2 * time.Second
 )
 
 func getGeneration(metadata *wire.Metadata) uint64 { return metadata.Revision >> 32 }
@@ -90,7 +93,7 @@ func (r *Router) selectMetadata() (selected *wire.Metadata) {
 			continue
 		}
 		generation := getGeneration(candidate)
-		isAbandoned := r.hasServingGeneration && generation > max(r.servingGeneration, uint64(restoreGeneration)) && generation <= uint64(overrideGeneration)
+		isAbandoned := r.hasServingGeneration && generation > max(r.servingGeneration, uint64(restoreGeneration)) && generation <= uint64(max(overrideGeneration, r.leaderOverrideGeneration))
 		if !isAbandoned && (selected == nil || candidate.Revision > selected.Revision) {
 			selected = candidate
 		}
@@ -108,7 +111,26 @@ func (l *link) handleMetadata(metadata *wire.Metadata) {
 func (r *Router) pollMetadata() {
 	for sleep.For(r.lifetime, metadataPollInterval) == nil {
 		r.updateMetadata()
+		r.queryLeaderBehindMetadata()
 	}
+}
+
+// queryLeaderBehindMetadata asks the leader of settingsShard which generations are abandoned, if it serves a lower one than
+// the current metadata has. A host that has only missed a restore has no record of it.
+func (r *Router) queryLeaderBehindMetadata() {
+	r.mutex.Lock()
+	current, leader := r.metadata.Load(), r.findLeaderLocked(settingsShard)
+	isBehind := current != nil && leader != nil && r.hasServingGeneration && getGeneration(current) > r.servingGeneration
+	r.mutex.Unlock()
+	if !isBehind || r.options.readOverrideGeneration == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.lifetime, overrideQueryTimeout)
+	defer cancel()
+	generation := r.options.readOverrideGeneration(ctx, leader.address)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.leaderOverrideGeneration = max(r.leaderOverrideGeneration, generation)
 }
 
 func (r *Router) updateMetadata() {

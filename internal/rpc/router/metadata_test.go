@@ -1,10 +1,12 @@
 package router
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 )
 
@@ -79,6 +81,24 @@ func TestMetadataThatNoBrokerHasYieldsToTheLeaderOfItsGeneration(t *testing.T) {
 					t.Fatalf("with %s, the metadata after %v is %+v, expected %+v", name, time.Since(start), *r.Metadata(), expected)
 				}
 			}
+		})
+	}
+}
+
+// A leader without a record of the restore may be a host that has missed it.
+func TestGatewayWithAnUnchangedFileFollowsOnlyAnAbandonedRestore(t *testing.T) {
+	for leaderRecord, expected := range []uint64{1<<32 | 5, 9} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 2*orphanTimeout)
+			defer cancel()
+			r, earlier := &Router{lifetime: ctx, options: Options{
+				getGenerations:         func() (uint16, uint16) { return 0, 0 },
+				readOverrideGeneration: func(context.Context, string) uint16 { return uint16(leaderRecord) },
+			}}, wire.Metadata{Revision: 9}
+			r.metadata.Store(&wire.Metadata{Revision: 1<<32 | 5})
+			r.links = []*link{{metadata: &earlier, claims: []uint64{1}}, {metadata: &earlier, claims: []uint64{0}}}
+			r.pollMetadata()
+			testutil.RequireEqual(t, "revision", r.Metadata().Revision, expected)
 		})
 	}
 }

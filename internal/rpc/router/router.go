@@ -74,6 +74,8 @@ type Options struct {
 	resolveBroker func(wire.BrokerAddress) config.Node
 	// getGenerations, if set, returns Restore.Generation and OverrideGeneration of the node's configuration.
 	getGenerations func() (restore, override uint16)
+	// readOverrideGeneration, if set, returns the OverrideGeneration of the broker at address, or 0 if it does not answer.
+	readOverrideGeneration func(ctx context.Context, address string) uint16
 	// followRestore, if set, is called before each choice of the metadata.
 	followRestore func(*Router)
 }
@@ -132,6 +134,8 @@ type Router struct {
 	// servingGeneration is that of the metadata of the brokers that serve, if hasServingGeneration.
 	servingGeneration    uint64
 	hasServingGeneration bool
+	// leaderOverrideGeneration is the highest result of Options.readOverrideGeneration.
+	leaderOverrideGeneration uint16
 	// precedence is nil without Options.ShedLoad.
 	precedence *precedenceTable
 	// flushTimes holds the times of the last two calls of FlushWith, the earlier first.
