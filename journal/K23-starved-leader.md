@@ -11,8 +11,15 @@ If the repeat is refused, the answer stays 504, since the first copy may have ha
 The history checker took a reply's effect and its balance for one instant, and failed 3 of 3 campaigns of kills on slow disks. For an acknowledged open or spend over HTTP, the effect may now
 precede the balance within the same attempt, as it always could after an unknown attempt.
 
-**What remains.** The ledger keeps no result of a redemption. If the old leader had committed it, the repeat credits nothing or answers `already_final`, exactly as if an earlier call had credited the tokens or closed the chain at a lower index.
-Passing that on would be a refusal after an effect, and `ok` with a count would be a guess. So the gateway uses the repeat only if it credits every chain, and otherwise answers 504.
-Only a stored result for each chain could change that. The rotation test can therefore still fail, but only if the stall begins between the replication of a redemption and its reply. That rate was not measured.
+**Redemptions.** The ledger keeps no result of a redemption. If the old leader had committed it, the repeat credits nothing or answers `already_final`, exactly as if an earlier call had credited the tokens or closed the chain at a lower index.
+Passing that on would be a refusal after an effect, and `ok` with a count would be a guess. So the gateway uses the repeat only if it credits every chain.
+Otherwise it waits, within the same 1.4 s, for the old leader's own reply, which the router used to discard. A leader that was only starved usually still sends it, because its followers' acknowledgements precede their new term on each connection.
+That reply counts only if it has accepted every chain, since the repeat then cannot have had an effect.
 
-**Tests.** `TestRequestSurvivesALeaderThatIsStarvedBeforeItsHandover` fails without the fix, and `TestUnknownCallIsRepeatedOnlyForATrueReply` has the cases. `TestRedemptionSurvivesALeaderThatStallsAfterItsCommit` is expected to fail.
+On real processes, six callers ran cycles of an open, a redemption and a read, while the leader was paused 25 times for 750 ms. Of these 150 callers, 19 got a 504 before this change and 1 with it, all for a redemption.
+The cost is that a 504 can come after 1.4 s instead of 0.5 s.
+
+**What remains.** A leader that stays silent, or that steps down before it has applied the entry, leaves the outcome unknown. Only a result that every replica stores under an ID of the request could change that, which needs new formats of the request and of the entry.
+A cache of recent credits without that ID would report one credit to two equal requests, which is worse than a true 504. The rotation test can therefore still fail, though far more rarely. Its own rate was not measured.
+
+**Tests.** `TestRequestSurvivesALeaderThatIsStarvedBeforeItsHandover` fails without the fix, and `TestUnknownCallIsRepeatedOnlyForATrueReply` has the cases. `TestRedemptionTakesTheLateReplyOfAStalledLeader` and `TestCallReceivesTheLateReplyOfAFormerLeader` cover the late reply. `TestRedemptionSurvivesALeaderThatStallsAfterItsCommit` is expected to fail.

@@ -36,13 +36,13 @@ func TestUnknownCallIsRepeatedOnlyForATrueReply(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			callCount, code := 0, ok
-			if failure := repeatUnknownCall(t.Context(), testCase.reply, func(ctx context.Context) *protocol.Error {
+			if failure := repeatUnknownCall(t.Context(), testCase.reply, func(ctx context.Context) (*protocol.Error, <-chan protocol.RawMessage) {
 				if callCount++; sleep.For(ctx, testCase.callTime) != nil {
-					return protocol.NewError(unknown)
+					return protocol.NewError(unknown), nil
 				} else if testCase.codes[callCount-1] != ok {
-					return protocol.NewError(testCase.codes[callCount-1])
+					return protocol.NewError(testCase.codes[callCount-1]), nil
 				}
-				return nil
+				return nil, nil
 			}); failure != nil {
 				code = failure.Reason
 			}
@@ -52,15 +52,50 @@ func TestUnknownCallIsRepeatedOnlyForATrueReply(t *testing.T) {
 	}
 }
 
+func TestRedemptionTakesTheLateReplyOfAStalledLeader(t *testing.T) {
+	credited, refused := protocol.RedeemResult{CreditedCount: 3}, protocol.RedeemResult{Code: protocol.CodeRateLimited}
+	for name, testCase := range map[string]struct {
+		lateMessage protocol.Message
+		delay       time.Duration
+		isKnown     bool
+	}{
+		"credit":            {&protocol.Redeemed{Results: []protocol.RedeemResult{credited, credited}}, time.Second, true},
+		"after the timeout": {&protocol.Redeemed{Results: []protocol.RedeemResult{credited, credited}}, router.DefaultTimeout + time.Millisecond, false},
+		// The repeat may have credited or closed the second chain.
+		"partial refusal": {&protocol.Redeemed{Results: []protocol.RedeemResult{credited, refused}}, 0, false},
+		"refusal":         {protocol.NewError(protocol.CodeOverloaded), 0, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var reply protocol.Redeemed
+			lateReply, isFirst := make(chan protocol.RawMessage, 1), true
+			defer time.AfterFunc(testCase.delay, func() { lateReply <- protocol.AppendMessage(nil, 1, testCase.lateMessage) }).Stop()
+			failure := repeatUnknownCall(t.Context(), &reply, func(context.Context) (*protocol.Error, <-chan protocol.RawMessage) {
+				if isFirst {
+					isFirst = false
+					return protocol.NewError(protocol.CodeUnknown), lateReply
+				}
+				reply.Results = []protocol.RedeemResult{{Code: protocol.CodeAlreadyFinal}, {}}
+				return nil, nil
+			})
+			if testutil.RequireEqual(t, name+": the outcome is known", failure == nil, testCase.isKnown); testCase.isKnown {
+				testutil.RequireEqual(t, name+": results", [2]protocol.RedeemResult(reply.Results), [2]protocol.RedeemResult{credited, credited})
+			} else {
+				testutil.RequireEqual(t, name+": code", failure.Reason, protocol.CodeUnknown)
+			}
+		})
+	}
+}
+
+// The leader gives no late reply.
 func TestRedemptionSurvivesALeaderThatStallsAfterItsCommit(t *testing.T) {
 	var reply protocol.Redeemed
 	var violation error
-	if failure := repeatUnknownCall(t.Context(), &reply, func(context.Context) *protocol.Error {
+	if failure := repeatUnknownCall(t.Context(), &reply, func(context.Context) (*protocol.Error, <-chan protocol.RawMessage) {
 		if reply.Results == nil {
 			reply.Results = []protocol.RedeemResult{{Code: protocol.CodeAlreadyFinal}}
-			return protocol.NewError(protocol.CodeUnknown)
+			return protocol.NewError(protocol.CodeUnknown), nil
 		}
-		return nil
+		return nil, nil
 	}); failure != nil {
 		violation = failure
 	}

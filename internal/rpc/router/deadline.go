@@ -73,7 +73,11 @@ func (r *Router) sweep(now time.Time) bool {
 				l.recordReplyLocked(b, now)
 				return true
 			}
-			return unresponsive && !b.isHandedOver && r.findLeaderLocked(b.shard) != nil
+			isSuperseded := unresponsive && !b.isHandedOver && r.findLeaderLocked(b.shard) != nil
+			if isSuperseded {
+				l.expectLateRepliesLocked(b)
+			}
+			return isSuperseded
 		})
 	}
 	for _, l := range r.links {

@@ -40,8 +40,10 @@ type link struct {
 	// A later claim, by any broker, has a higher value.
 	claims   []uint64
 	inFlight map[uint32]*batch
-	limit    inFlightLimit
-	pings    pingHistory
+	// lateBatches have ended as unknown before their deadline, and the broker has not answered them.
+	lateBatches map[uint32]lateRecipients
+	limit       inFlightLimit
+	pings       pingHistory
 	// inFlightBytes and heldShards are scratch space for sendHeldLocked.
 	inFlightBytes [flightClassCount]int
 	heldShards    []*shardState
@@ -74,6 +76,7 @@ func (r *Router) startLink(address string) *link {
 	l := &link{
 		router: r, address: address, cancel: cancel, writeSignal: make(chan struct{}, 1),
 		claims: make([]uint64, r.options.ShardCount), inFlight: make(map[uint32]*batch), limit: inFlightLimit{maxBytes: idleLimitBytes},
+		lateBatches: make(map[uint32]lateRecipients),
 	}
 	r.goroutines.Go(func() { l.maintainConnection(ctx) })
 	return l
@@ -137,6 +140,10 @@ func (l *link) serveConnection(ctx context.Context) error {
 	clear(l.claims)
 	l.metadata = nil
 	l.suspected, l.superseded = false, false
+	for _, recipients := range l.lateBatches {
+		recipients.deliverReplies(nil)
+	}
+	clear(l.lateBatches)
 	unanswered := l.removeInFlightLocked(nil, func(*batch) bool { return true })
 	r.mutex.Unlock()
 	r.failBatches(unanswered, protocol.CodeUnknown)
@@ -316,6 +323,10 @@ func (l *link) handleReplies(payload []byte) error {
 	l.silentSince = time.Now()
 	b := l.inFlight[batchID]
 	delete(l.inFlight, batchID)
+	if recipients := l.lateBatches[batchID]; recipients != nil {
+		delete(l.lateBatches, batchID)
+		recipients.deliverReplies(replies)
+	}
 	if b != nil && code == protocol.CodeNotLeader {
 		r.shards[b.shard].held = append(r.shards[b.shard].held, b)
 		if leader := r.findLeaderLocked(b.shard); leader != nil && leader != l {
