@@ -14,8 +14,11 @@ The brokers have no agreed time in their first second, so a gateway's clock can 
 That tester then showed the cost of following the brokers: if most of them were ahead, or the one that an override had left, correct gateways refused all logins, which 0.4.0 did not.
 So logins expire by the time that has not jumped, and by the earlier one if they differ from the start. A reviewer (a model) found that a gateway which had started ahead then missed a step back, so the reference is taken at every answer. A third tester (a model) found that tickets with that earlier time were refused by the viewers of other gateways, so they have the agreed one. A token's `nbf` may be met by either.
 
-**What remains,** as an expected failure. A gateway that starts while its clock or that of most brokers is behind accepts logins that expired within that error. It cannot tell this from the other side being ahead, where refusing would lock everybody out.
+A gateway that started while its clock or that of most brokers was behind then accepted logins that had expired within that error. The issuer's clock is a third opinion, and the one that defines an expiry.
+So while the two times differ, the `iat` of a valid token that lies between them is a lower bound on the time, and `chunkpay login-token` now sets that claim. The bound lapses 10 minutes after the last recent token, because one token from a second issuing host that is ahead too would otherwise refuse all others for good.
+
+**What remains,** as an expected failure. Without a recent `iat`, such a gateway still accepts those logins. No fix is possible there: a slow gateway with an expired token sees exactly what a correct one sees with a valid token while the brokers are ahead, and refusing would then lock everybody out.
 
 **Cost.** Up to three control connections a minute for each gateway process, or every 5 s while the clocks differ, and three more readings of the clock for each lock of the hub.
 
-**Tests.** `TestTicketHasTheSharedTimeIfLoginsExpireByAnother`, `TestGatewayWithAWrongClockUsesTheTimeOfTheBrokers` and `TestNoWrongClockRefusesAValidLogin`. The testers' scripts showed the bug before the fix, and exit with 0 after it.
+**Tests.** `TestTicketHasTheSharedTimeIfLoginsExpireByAnother`, `TestGatewayWithAWrongClockUsesTheTimeOfTheBrokers`, `TestNoWrongClockRefusesAValidLogin` and `TestTokenFromTheFutureMovesTheLoginTimeOnlyWithinLimits`. The testers' scripts showed the bug before the fix, and exit with 0 after it.

@@ -41,6 +41,9 @@ func (l *loginVerifier) verifyLogin(token string) (hub.Login, *protocol.Error) {
 	if refusal != nil {
 		return hub.Login{}, refusal
 	}
+	if claims.IssuedAt != nil {
+		l.clock.recordIssueTime(claims.IssuedAt.Time)
+	}
 	return hub.Login{Account: payword.DeriveAccountID(l.accountKey, claims.Subject), Claims: claims}, nil
 }
 

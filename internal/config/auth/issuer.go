@@ -41,7 +41,7 @@ func (i *Issuer) IssueToken(subject string, lifetime time.Duration, claims Claim
 	}
 	claims.RegisteredClaims = jwt.RegisteredClaims{
 		Issuer: i.issuer, Audience: jwt.ClaimStrings{i.audience}, Subject: subject,
-		ExpiresAt: jwt.NewNumericDate(time.Now().Add(lifetime)),
+		IssuedAt: jwt.NewNumericDate(time.Now()), ExpiresAt: jwt.NewNumericDate(time.Now().Add(lifetime)),
 	}
 	claims.Restore = i.Restore
 	return i.signClaims(&claims)

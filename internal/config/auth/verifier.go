@@ -69,6 +69,7 @@ func (v *Verifier) VerifyToken(token string) (*Claims, *protocol.Error) {
 	claims := new(Claims)
 	// The parser has reported an invalid expiry in err.
 	claims.ExpiresAt, _ = content.GetExpirationTime()
+	claims.IssuedAt, _ = content.GetIssuedAt() // The claim is optional, so an invalid one counts as absent.
 	if err == nil && !v.ReadClock().Before(claims.ExpiresAt.Time) {
 		// The leeway is for nbf. A gateway enforces the exact expiry on open connections.
 		err = jwt.ErrTokenExpired
