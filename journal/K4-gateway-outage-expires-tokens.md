@@ -17,7 +17,9 @@ a late seal, so the time now also stops 10 minutes after the broker's last reque
 | Probe the public address | A broker often cannot reach it, and reaching it from inside says little about viewers |
 | **Stop after 10 minutes** | An outage of any length takes 10 minutes of a window of 24 hours |
 
-**What remains.** Those 10 minutes count, and so does an outage that some viewers get past.
+**What remains.** Those 10 minutes count, and so does an outage that some viewers get past. No rule of the service can remove either. It receives the same packets in a pause between two viewers as in an outage of that length,
+and the same whether an uploader is offline or cut off by a partial outage. So it must count both or neither, and counting neither means that one absent uploader keeps its payer's escrow for ever.
+Counting a pause only once it has ended within 10 minutes would spare long outages, but shorter ones would still cost as much.
 
 **Cost.** Without a gateway, or without viewers, no chain is sealed and no session expires.
 
