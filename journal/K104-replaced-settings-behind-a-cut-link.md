@@ -11,10 +11,13 @@
 Another tester then cut one broker of three off from both others. It kept counting its settings as current, and led a shard again before its next poll. Now only a leader renews
 unconfirmed settings, and a broker that leads nothing and reaches nobody distrusts its own at once.
 
-**What remains.** A change reaches such a broker after about 3 s. With five or more brokers, a group that is cut off from every broker with the change keeps the old settings for the shards
-that it can serve. It cannot tell that from an outage of shard 0, during which it must serve. Answering the change only once every shard has confirmed it would not stop that group
-either, and would block the kill switch during any outage. So no fix exists that keeps the shards independent.
+A third tester showed that four brokers, split two and two, are enough: the command succeeded, and half of the shards kept the old prices. A change of prices or windows is now refused unless, for each shard,
+the broker reaches the leader or most replicas. The rollout is exempt, because it is the kill switch. The cost is that prices cannot change while any shard has lost its majority, and that a change waits for a silent broker's timeout.
+That tester's script now fails at the refused command, which it expects to succeed.
 
-**Tests.** `TestBrokerThatCannotReadTheSettingsUsesNoReplacedPrice` and `TestBrokerCutOffFromTheSettingsShardFollowsAChange`.
+**What remains.** A change reaches a broker behind a failed link after about 3 s. A group that is cut off between that check and its next poll keeps the old settings for the shards
+that it can serve. It cannot tell that from an outage of shard 0, during which it must serve. Stopping it would stop every payment whenever shard 0 is down.
+
+**Tests.** `TestPricesDoNotChangeWhileAShardIsCutOff`, `TestBrokerThatCannotReadTheSettingsUsesNoReplacedPrice` and `TestBrokerCutOffFromTheSettingsShardFollowsAChange`.
 
 `TestGroupThatIsCutOffFromAChangeUsesNoReplacedPrice` shows what remains, and is expected to fail.

@@ -375,3 +375,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K229: a gateway's control calls kept the brokers' addresses from before a restore](K229-control-calls-after-a-restore.md)
 - [K230: a stitcher composed its own video from byte ranges of an honest advert](K230-ranges-of-an-advert.md)
 - [K231: a concurrent repeat of a broker's removal answered `conflict`](K231-repeated-removal-answers-conflict.md)
+- [K232: two wrong clocks of four dated the ledger if they started first](K232-two-wrong-clocks-of-four.md)
+- [K233: a broker with an empty disk raised the ledger version too early](K233-early-ledger-upgrade.md)

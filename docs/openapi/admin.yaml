@@ -684,6 +684,7 @@ components:
         error: {type: string}
         leader_count: {type: integer, format: int64}
         replica_count: {type: integer, format: int64}
+        clock_unconfirmed: {type: boolean, description: "The broker has no agreed time, and so refuses deposits and purchases."}
         erasure_pending: {type: boolean, description: The broker has not confirmed that its files reflect every erasure.}
         key_ids: {type: array, items: {type: integer, format: int64}}
     ShardStatus:

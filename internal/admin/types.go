@@ -66,6 +66,8 @@ type BrokerStatus struct {
 	KeyIDs []uint16 `json:"key_ids"`
 	// ErasurePending reports that the broker has not confirmed that its files reflect every erasure.
 	ErasurePending bool `json:"erasure_pending,omitempty"`
+	// ClockUnconfirmed reports that the broker has no agreed time, and so refuses deposits and purchases.
+	ClockUnconfirmed bool `json:"clock_unconfirmed,omitempty"`
 }
 
 // Member holds the settings that decide which replicas a broker hosts.

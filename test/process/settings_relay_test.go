@@ -1,8 +1,14 @@
 package process_test
 
 import (
+	"bufio"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/admin"
@@ -36,4 +42,51 @@ func TestBrokerCutOffFromTheSettingsShardFollowsAChange(t *testing.T) {
 	testutil.RequireNoError(t, h.Block(cutOff, cluster.Broker(settingsShard.Leader)))
 	testutil.Must(h.admin.UpdateSettings(h.ctx, func(settings *admin.Settings) { settings.QualityPrice = 777_000 }))
 	h.waitUntil("the shard quotes the new price", func() bool { return testutil.Must(viewer.GetEntitlement(h.ctx)).QualityPrice == 777_000 })
+}
+
+func TestPricesDoNotChangeWhileAShardIsCutOff(t *testing.T) {
+	t.Parallel()
+	h := startClusterWith(t, cluster.Options{BrokerCount: 4, GatewayCount: gatewayCount, Partitionable: true, Configure: func(settings *config.Cluster) {
+		settings.ShardCount = 4
+	}})
+	// Two replicas of shard 0 are on one side. Some other shard has its majority on the other.
+	var near, far []config.Identity
+	replicas := testutil.Must(h.admin.GetStatus(h.ctx)).Shards[0].Replicas[:2]
+	for _, broker := range h.ListRole(config.RoleBroker) {
+		if slices.ContainsFunc(replicas, func(replica admin.ReplicaStatus) bool { return replica.Broker == broker.ID }) {
+			near = append(near, broker)
+		} else {
+			far = append(far, broker)
+		}
+	}
+	for _, first := range near {
+		for _, second := range far {
+			testutil.RequireNoError(t, errors.Join(h.Block(first, second), h.Block(second, first)))
+		}
+	}
+	setPrice := func(settings *admin.Settings) { settings.QualityPrice = 777_000 }
+	h.waitUntil("the rollout is changed", func() bool {
+		_, err := h.admin.UpdateSettings(h.ctx, func(settings *admin.Settings) { settings.RolloutPercent = 50 })
+		return err == nil
+	})
+	connection, changed := h.connectAdmin(int(near[0].ID)-1), testutil.Must(h.admin.GetSettings(h.ctx))
+	setPrice(changed)
+	h.waitUntil("the change is refused because of a shard", func() bool {
+		connection.sendRequest(http.MethodPut, admin.PathSettings, "price", string(testutil.Must(json.Marshal(changed))))
+		response := testutil.Must(http.ReadResponse(bufio.NewReader(connection), nil))
+		defer response.Body.Close()
+		if response.StatusCode < http.StatusInternalServerError {
+			t.Fatalf("the change answered %s, expected 503 or 504", response.Status)
+		}
+		return strings.Contains(string(testutil.Must(io.ReadAll(response.Body))), "prices and windows cannot change")
+	})
+	testutil.RequireEqual(t, "revision", testutil.Must(h.admin.GetSettings(h.ctx)).Revision, changed.Revision)
+
+	for _, broker := range far {
+		testutil.RequireNoError(t, h.Heal(broker))
+	}
+	h.waitUntil("the price is changed", func() bool {
+		_, err := h.admin.UpdateSettings(h.ctx, setPrice)
+		return err == nil
+	})
 }

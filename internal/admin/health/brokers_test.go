@@ -42,6 +42,9 @@ func TestJudgementUsesEveryAnswer(t *testing.T) {
 		}},
 		{"warning: Files of history of shard 1", false, func(o *observation) { o.status.Shards[1].LostFiles.HistoryCount = 1 }},
 		{"warning: Files of history of shard 1", true, func(o *observation) { o.status.Shards[1].LostFiles.HistoryCount, o.acceptsLostHistory = 1, true }},
+		{"critical: The brokers do not agree on the time with broker-1.", false, func(o *observation) {
+			o.status.Brokers[0].ClockUnconfirmed, o.status.Brokers[0].LeaderCount = true, 1
+		}},
 		{"critical: No gateway has registered", false, func(o *observation) { o.gateways = nil }},
 	} {
 		o, report := observeHealthyCluster(), &Report{Level: OK}

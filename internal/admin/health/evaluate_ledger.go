@@ -124,7 +124,7 @@ func (r *Report) findWaitReason(brokerID uint16) string {
 
 // evaluateBrokers combines the status, which is one broker's view of the others, with their own answers.
 func (r *Report) evaluateBrokers(o *observation) {
-	var unreachable, cutOff, waiting, unready, stalled failures
+	var unreachable, cutOff, waiting, unready, stalled, undated failures
 	unchecked := failures{isAdvisory: true}
 	for _, broker := range r.Brokers {
 		name := config.Identity{Role: config.RoleBroker, ID: broker.ID}.String()
@@ -142,6 +142,9 @@ func (r *Report) evaluateBrokers(o *observation) {
 		case !broker.Reachable:
 			level, state = Critical, "unreachable"
 			unreachable.add(name, broker.Error)
+		case broker.ClockUnconfirmed && broker.LeaderCount > 0:
+			level, state = Critical, "its clock is not confirmed"
+			undated.add(name, "its shards refuse deposits and purchases")
 		case reason != "":
 			level, state = Warning, reason
 			waiting.add(name, reason)
@@ -159,6 +162,7 @@ func (r *Report) evaluateBrokers(o *observation) {
 	}
 	unreachable.report(r, Warning, "No answer from %s.", "Read its log and restart it, with its own disk if that has survived. It catches up by itself.")
 	cutOff.report(r, Warning, "Running, but cut off from other brokers: %s.", "Repair the network between the brokers, and check their certificates and clocks. Restart none of them.")
+	undated.report(r, Critical, "The brokers do not agree on the time with %s.", "Correct the clocks of the brokers' hosts.")
 	waiting.report(r, Warning, "Replicas are waiting on %s.", "A replica that catches up needs only time. Free a full disk, and replace a stalled one.")
 	unready.report(r, Warning, "Not ready: %s.", "If it lasts, remove the cause below. Until then, do not stop another broker.")
 	stalled.report(r, Warning, "The admin API of %s fails.", "Read its log. Commands use the other brokers, but a billing system with only its address cannot.")

@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/broker/settings"
@@ -65,7 +66,9 @@ func (c *Service) followMembers(ctx context.Context) {
 			c.pollMembers(ctx)
 		}
 		// A broker that has handed its shards over stays degraded, or they would return to it.
-		if _, isAgreed := c.Clock.Read(); !isAgreed && time.Since(confirmedAt) > maxUnconfirmedDuration {
+		_, isAgreed := c.Clock.Read()
+		isUnconfirmed := !isAgreed && time.Since(confirmedAt) > maxUnconfirmedDuration
+		if c.isClockUnconfirmed.Store(isUnconfirmed); isUnconfirmed {
 			c.Node.MarkDegraded("no other broker confirms the clock")
 		} else if isAgreed || !c.Settings.IsLeader() {
 			confirmedAt = time.Now()
@@ -115,15 +118,17 @@ func (c *Service) pollMembers(ctx context.Context) {
 	if elapsed := c.Clock.ReadLocal().Round(0).Sub(start); elapsed.Abs() < 2*memberPollTimeout {
 		c.recordClockOffsets(offsets, minClockCount, memberCount)
 	}
-	c.recordMemberVersions(status.Members, versions)
+	c.recordMemberVersions(&status, versions)
 }
 
 // recordMemberVersions takes the latest version of each broker that answered, by ID. A local
 // shard at some version also proves that every member supports it.
-func (c *Service) recordMemberVersions(members []replica.Member, versions map[uint16]uint16) {
+func (c *Service) recordMemberVersions(status *replica.Status, versions map[uint16]uint16) {
+	// Any other broker may lack a member: an empty disk knows only the founders.
+	knowsMembers := slices.ContainsFunc(status.Groups, func(group replica.GroupStatus) bool { return group.Group == settings.ShardID && group.Serving })
 	var supported uint16
-	for index, member := range members {
-		if version := versions[uint16(member.ID)]; index == 0 || version < supported {
+	for index, member := range status.Members {
+		if version := versions[uint16(member.ID)]; knowsMembers && (index == 0 || version < supported) {
 			supported = version
 		}
 	}

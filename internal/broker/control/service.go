@@ -48,6 +48,8 @@ type Service struct {
 	gateways gatewayRegistry
 	// supportsLatestVersion is set once every member is known to support op.LatestVersion.
 	supportsLatestVersion atomic.Bool
+	// isClockUnconfirmed is true once the broker has led without an agreed time for maxUnconfirmedDuration, until it has one.
+	isClockUnconfirmed atomic.Bool
 	// otherHasGateway is true if a gateway reached another broker at the last poll of the members.
 	otherHasGateway atomic.Bool
 	erasures        erasureProgress

@@ -44,7 +44,25 @@ func (c *Service) checkSettingsChange(ctx context.Context, current, next *admin.
 			return protocol.Errorf(protocol.CodeInvalidArgument, "brokers omits broker %d, which is a member; drain and remove it instead", id)
 		}
 	}
+	if current.Price != next.Price || current.Fee != next.Fee || current.QualityPrice != next.QualityPrice || current.Windows != next.Windows {
+		if failure := c.checkShardsReachable(ctx); failure != nil {
+			return failure
+		}
+	}
 	return c.checkKeyChange(ctx, current, next)
+}
+
+// checkShardsReachable fails if brokers that this one does not reach could serve a shard, which would then keep the old settings.
+func (c *Service) checkShardsReachable(ctx context.Context) *protocol.Error {
+	answers := c.describeBrokers(ctx)
+	for shard := range c.Cluster.ShardCount {
+		status := buildShardStatus(answers, shard)
+		reachable := slices.DeleteFunc(status.Replicas, func(replica admin.ReplicaStatus) bool { return replica.Role == roleUnreachable })
+		if status.Leader == 0 && 2*len(reachable) <= c.Cluster.ReplicaCount {
+			return protocol.Errorf(protocol.CodeUnavailable, "prices and windows cannot change while broker %d reaches only %d replicas of shard %d, and not its leader", c.BrokerID, len(reachable), shard)
+		}
+	}
+	return nil
 }
 
 // GetRolloutOrder returns the latest signed order that this broker has verified.

@@ -35,7 +35,8 @@ type description struct {
 	// PurgedErasures counts, by shard, the erasures that the broker's files reflect.
 	PurgedErasures []uint64
 	// LostFiles has the shards with files that no broker has.
-	LostFiles map[uint16]admin.LostFiles
+	LostFiles          map[uint16]admin.LostFiles
+	IsClockUnconfirmed bool
 }
 
 // describeMethod also loads newly installed keys, so that it lists what the broker can use.
@@ -44,7 +45,7 @@ var describeMethod = defineControlMethod("Describe", func(_ context.Context, c *
 		c.Logger.Error("ledger keys cannot be read", "error", err)
 	}
 	result := description{Replicas: c.describeReplicas(), PublicKeys: c.Settings.Keys.ListPublicKeys(), Gateways: c.gateways.ListHosts(), PurgedErasures: c.countPurgedErasures()}
-	result.LostFiles = c.countLostFiles()
+	result.LostFiles, result.IsClockUnconfirmed = c.countLostFiles(), c.isClockUnconfirmed.Load()
 	for _, s := range c.Shards {
 		result.Ledgers = append(result.Ledgers, s.Ledger.Status())
 	}
@@ -130,6 +131,7 @@ func buildStatus(answers []controlAnswer[description], members []replica.Member,
 	}
 	for _, answer := range answers {
 		entry := admin.BrokerStatus{ID: answer.node.ID, Address: answer.node.Address, Reachable: answer.err == nil, KeyIDs: []uint16{}}
+		entry.ClockUnconfirmed = answer.result.IsClockUnconfirmed
 		if entry.ErasurePending = hasPendingErasure(&answer.result, answers); answer.err != nil {
 			entry.Error = answer.err.Error()
 		}

@@ -15,7 +15,7 @@ const Tolerance = 5 * time.Second
 type Clock struct {
 	// readLocal returns the time of this host.
 	readLocal func() time.Time
-	// agreement is nil until the clocks have agreed once.
+	// agreement is nil until the clocks agree.
 	agreement atomic.Pointer[clockAgreement]
 }
 
@@ -47,8 +47,9 @@ func (a *clockAgreement) estimateTime() time.Time {
 
 // HasMemberMajority reports whether a majority of all members agrees on the result of Read. An irreversible step needs that.
 func (c *Clock) HasMemberMajority() bool {
+	agreement := c.agreement.Load()
 	_, isAgreed := c.Read()
-	return isAgreed && c.agreement.Load().hasMemberMajority
+	return isAgreed && agreement != nil && agreement.hasMemberMajority
 }
 
 // Read returns the best estimate of the time, and whether the brokers agree on it.
@@ -69,9 +70,9 @@ func (c *Clock) Now() time.Time {
 	return now
 }
 
-// RecordOffsets takes the other brokers' times less the local time. It adopts the time that at least
-// minCount clocks, and a majority of those that answered, share. To replace another agreed time, they must
-// be a majority of memberCount. Otherwise it keeps the last agreement and returns false.
+// RecordOffsets takes the other brokers' times less the local time. It adopts the time that at least minCount
+// clocks, and a majority of those that answered, share. Only a majority of memberCount can replace another agreed time,
+// or overrule a clock that differs. Otherwise it returns false, and keeps the last agreement unless that needs such a majority.
 func (c *Clock) RecordOffsets(offsets []time.Duration, minCount, memberCount int) (agreedOffset time.Duration, isAgreed bool) {
 	// The local clock is first, so that it stays unchanged if it is among the majority.
 	candidates, previous := append([]time.Duration{0}, offsets...), c.agreement.Load()
@@ -87,8 +88,16 @@ func (c *Clock) RecordOffsets(offsets []time.Duration, minCount, memberCount int
 			}
 			next.hasMemberMajority = previous.hasMemberMajority
 		}
-		c.agreement.Store(next)
-		return candidate, true
+		if next.hasMemberMajority || len(agreeing) == len(candidates) {
+			c.agreement.Store(next)
+			return candidate, true
+		}
+	}
+	// Two wrong clocks that have started first must not decide the time for good.
+	if previous != nil && !previous.hasMemberMajority && slices.ContainsFunc(offsets, func(offset time.Duration) bool {
+		return c.readLocal().Round(0).Add(offset).Sub(previous.estimateTime()).Abs() > Tolerance
+	}) {
+		c.agreement.Store(nil)
 	}
 	return 0, false
 }

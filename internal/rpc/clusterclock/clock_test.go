@@ -1,6 +1,7 @@
 package clusterclock
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -55,4 +56,26 @@ func TestMinorityOfTheMembersNeitherReplacesNorConfirmsTheTime(t *testing.T) {
 	restarted.RecordOffsets([]time.Duration{0, -jump, -jump, -jump}, 2, 5)
 	testutil.RequireEqual(t, "majority once all answer", restarted.HasMemberMajority(), true)
 	testutil.RequireEqual(t, "error of the restarted clock", time.Until(restarted.Now()).Round(time.Hour), 0)
+}
+
+func TestTimeWithoutAMajorityOfTheMembersHoldsOnlyWhileNoClockDiffers(t *testing.T) {
+	const skew = 240 * time.Hour
+	wrong, correct := New(func() time.Time { return time.Now().Add(skew) }), New(nil)
+	requireAgreement := func(clock *Clock, expected bool, offsets ...time.Duration) {
+		t.Helper()
+		clock.RecordOffsets(offsets, 2, 4)
+		_, isAgreed := clock.Read()
+		testutil.RequireEqual(t, fmt.Sprint("agreement after the offsets ", offsets), isAgreed, expected)
+	}
+	requireAgreement(wrong, true, 0)
+	requireAgreement(wrong, true)
+	requireAgreement(wrong, false, 0, -skew)
+	requireAgreement(wrong, false, 0, -skew, -skew)
+	requireAgreement(correct, false, skew, skew)
+	testutil.RequireEqual(t, "error of the correct clock", time.Until(correct.Now()).Round(time.Hour), 0)
+
+	requireAgreement(correct, true, 0, 0, skew)
+	requireAgreement(correct, true, 0, skew, skew)
+	requireAgreement(correct, true, skew, skew)
+	testutil.RequireEqual(t, "error after a majority", time.Until(correct.Now()).Round(time.Hour), 0)
 }
