@@ -9,7 +9,7 @@ groups:
           summary: A broker or gateway does not answer.
           runbook: docs/what-do-i-do-when.md#nodedown
       - alert: ShardUnserved
-        expr: min(chunkpay_broker_unserved_shards) > 0 or max(chunkpay_replica_writes_stopped) > 0
+        expr: min(chunkpay_broker_unserved_shards) > 0 or max(chunkpay_replica_writes_stopped) > 0 or absent(chunkpay_broker_unserved_shards)
         for: 1m
         labels: {severity: critical}
         annotations:

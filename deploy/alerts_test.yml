@@ -269,3 +269,15 @@ tests:
             exp_annotations:
               summary: Some shard has no leader, or completes no write.
               runbook: docs/what-do-i-do-when.md#shardunserved
+  - interval: 1m
+    input_series:
+      - {series: 'chunkpay_broker_unserved_shards', values: 0x10 stale}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: ShardUnserved}
+      - eval_time: 13m
+        alertname: ShardUnserved
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: Some shard has no leader, or completes no write.
+              runbook: docs/what-do-i-do-when.md#shardunserved

@@ -11,7 +11,7 @@
 **Removals by 0.4.0.** A second tester (a model) showed that these left no record. None can be derived: adding and removing broker 8 leaves the same ledger as doing so with broker 9. Only the certificates in the operator's directory know.
 So a record that an earlier release has changed refuses every new ID until a request has reported the removed ones. `broker add` reports the unlisted certificates. To report them at the upgrade was not possible, since no command of the new release is part of it.
 
-**Cost.** A program that adds brokers to an upgraded cluster needs `removed_ids` once. A certificate that was supplied in advance for a later broker counts as a removal in that first report.
+**Cost.** A program that adds brokers to an upgraded cluster needs `removed_ids` once. A tester noticed that this includes the `broker add` of 0.4.0, which checks no ID, so the refusal and the changelog name the new binary. A certificate that was supplied in advance for a later broker counts as a removal in that first report.
 
 **Related faults,** from testers' leads, each shown on real processes first. The settings accepted one broker ID twice. `broker remove` and `--retire-key` exited with 0 for an ID that had never existed, so a typing error
 looked like the removal of a dead host or a leaked key. Both can still be repeated.

@@ -377,3 +377,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K231: a concurrent repeat of a broker's removal answered `conflict`](K231-repeated-removal-answers-conflict.md)
 - [K232: two wrong clocks of four dated the ledger if they started first](K232-two-wrong-clocks-of-four.md)
 - [K233: a broker with an empty disk raised the ledger version too early](K233-early-ledger-upgrade.md)
+- [K236: `settings --rollout` gave up at a cut-off broker, and exited with 0](K236-rollout-at-a-cut-off-broker.md)
+- [K237: `ShardUnserved` did not fire when every broker was down](K237-no-alert-without-brokers.md)

@@ -113,6 +113,23 @@ func TestCommandsDoNotTrustAnIsolatedBroker(t *testing.T) {
 	requireCode(t, err, protocol.CodeConflict)
 }
 
+func TestRolloutIsStoredDespiteAnIsolatedBroker(t *testing.T) {
+	t.Parallel()
+	h := startClusterWith(t, cluster.Options{GatewayCount: 1, Partitionable: true, Configure: func(settings *config.Cluster) { settings.ShardCount = 1 }})
+	testutil.RequireNoError(t, h.Isolate(cluster.Broker(3)))
+	isolated, serving := h.connectToBroker(3), h.connectToBroker(1)
+	h.waitUntil("broker 3 reaches no leader, and the others serve", func() bool {
+		return !testutil.Must(isolated.GetStatus(h.ctx)).Shards[0].Serving && testutil.Must(serving.GetStatus(h.ctx)).Serving
+	})
+	// Each command starts at a random broker.
+	for percent := uint8(89); percent <= 100; percent++ {
+		h.requireOutput(fmt.Sprint("settings --rollout ", percent), true, "")
+		testutil.RequireEqual(t, "rollout", testutil.Must(serving.GetSettings(h.ctx)).RolloutPercent, percent)
+	}
+	testutil.RequireNoError(t, h.Kill(cluster.Broker(2)))
+	h.requireOutput("settings --rollout 100", false, "a signed order cannot raise it")
+}
+
 func TestBrokerChangeThatWasDelayedAfterItsStartUndoesNoLaterOne(t *testing.T) {
 	t.Parallel()
 	h := startClusterWith(t, cluster.Options{BrokerCount: 4, GatewayCount: 1, Configure: func(settings *config.Cluster) { settings.ShardCount = 1 }})

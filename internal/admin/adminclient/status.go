@@ -84,3 +84,20 @@ func (c *Client) GetBestStatus(ctx context.Context) (*admin.Status, error) {
 	}
 	return status, nil
 }
+
+// PreferServingBroker asks every broker for the settings concurrently, and sends later calls to the first that has them. A caller
+// with a short deadline needs it, because a broker that is cut off takes seconds to refuse. If none answers, nothing changes.
+func (c *Client) PreferServingBroker(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var requests sync.WaitGroup
+	for index, address := range c.addresses {
+		requests.Go(func() {
+			if _, failure := c.send(ctx, http.MethodGet, "https://"+address+admin.PathSettings, "", nil, new(admin.Settings)); failure == nil {
+				c.preferred.Store(int64(index))
+				cancel()
+			}
+		})
+	}
+	requests.Wait()
+}

@@ -45,7 +45,7 @@ func (s *storedSettings) recordBrokerChange(current *storedSettings, reportedIDs
 			return protocol.Errorf(protocol.CodeConflict, "ID %d has belonged to a removed broker, whose host could still answer for it; choose an ID that has never been used", id)
 		} else if !s.HasAllRemovals {
 			return protocol.Errorf(protocol.CodeConflict, "ID %d may have belonged to a broker that was removed before the upgrade to 0.5; "+
-				"use `chunkpay broker add`, or list those brokers as removed_ids in PUT %s%[1]d", id, admin.PathBrokers)
+				"use `chunkpay broker add` of release 0.5 or later, or list those brokers as removed_ids in PUT %s%[1]d", id, admin.PathBrokers)
 		}
 	}
 	removedIDs = slices.Concat(removedIDs, ListOmittedBrokers(&current.Settings, &s.Settings))

@@ -1,0 +1,12 @@
+# K236: `settings --rollout` gave up at a cut-off broker, and exited with 0
+
+**Found by** a tester, which is a model. With one broker of three cut off, about one `settings --rollout 100` in three said that the ledger did not answer, exited with 0, and left the rollout at 0%.
+
+**Cause.** The command gives the ledger 3 s before it sends a signed order, and a cut-off broker takes as long to refuse, so no other was asked. It then took the order for a success, although an order cannot raise the rollout.
+
+**Fix.** It first asks all brokers at once, and uses the first that reads the settings. A longer timeout would have delayed the kill switch. Without the ledger, `--rollout 100` fails.
+A value between 0 and 100 still exits with 0 then, with a note, because it does limit the rollout, and the command cannot read whether the stored one is lower.
+
+**Cost.** One more read of the settings at each broker.
+
+**Test.** `TestRolloutIsStoredDespiteAnIsolatedBroker`, with real processes. The tester's script passes.
