@@ -73,7 +73,8 @@ func TestPricesDoNotChangeWhileAShardIsCutOff(t *testing.T) {
 	setPrice(changed)
 	h.waitUntil("the change is refused because of a shard", func() bool {
 		connection.sendRequest(http.MethodPut, admin.PathSettings, "price", string(testutil.Must(json.Marshal(changed))))
-		response := testutil.Must(http.ReadResponse(bufio.NewReader(connection), nil))
+		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
+		testutil.RequireNoError(t, err)
 		defer response.Body.Close()
 		if response.StatusCode < http.StatusInternalServerError {
 			t.Fatalf("the change answered %s, expected 503 or 504", response.Status)
