@@ -379,3 +379,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K233: a broker with an empty disk raised the ledger version too early](K233-early-ledger-upgrade.md)
 - [K236: `settings --rollout` gave up at a cut-off broker, and exited with 0](K236-rollout-at-a-cut-off-broker.md)
 - [K237: `ShardUnserved` did not fire when every broker was down](K237-no-alert-without-brokers.md)
+- [K238: `ShardUnserved` did not fire when every broker was down](K238-alert-without-brokers.md)
