@@ -44,7 +44,7 @@ var errSeedingStopped = errors.New("the settings do not allow seeding")
 // runSeeding fetches one range at a time, until ctx ends.
 func (s *Seeder) runSeeding(ctx context.Context) {
 	s.resumeStoredTitles(ctx)
-	var premieres premiereState
+	premieres := premiereState{draws: map[string]float64{}}
 	interval, requestAt := minRequestInterval, time.Time{}
 	for ; ctx.Err() == nil; _ = sleep.For(ctx, tickInterval) {
 		s.placePremieres(ctx, &premieres)

@@ -47,8 +47,10 @@ type premiereState struct {
 	readAt time.Time
 	// pending holds the premieres that this device was sampled for and has not fetched.
 	pending []pendingPremiere
-	// sampled holds the titles for which the draw was made, which bounds each to one fetch.
-	sampled []string
+	// listed holds the entries of the last read that were within MaxPremiereLead. Only a changed one is fetched again.
+	listed map[string]Premiere
+	// draws holds one random number for each title, so that a changed Share selects that fraction of seeders in total.
+	draws map[string]float64
 }
 
 type pendingPremiere struct {
@@ -81,11 +83,8 @@ func (s *Seeder) placePremieres(ctx context.Context, state *premiereState) {
 	s.mutex.Lock()
 	slot, replaced := s.findSlotLocked(math.Inf(1), time.Now())
 	// An earlier process may have fetched some of it.
-	var h *holding
-	if index := slices.IndexFunc(s.holdings, func(h *holding) bool {
-		return h.slot != noSlot && !h.isClosing() && h.peer.Title().Name() == premiere.Title
-	}); index >= 0 {
-		h = s.holdings[index]
+	h := s.findHoldingLocked(premiere.Title)
+	if h != nil {
 		slot, replaced = h.slot, h
 	}
 	count := min(premiere.ChunkCount, MaxPremiereChunks, uint32(max(s.countFreeBytesLocked(replaced), 0)/manifest.ChunkSize))
@@ -148,14 +147,44 @@ func (s *Seeder) selectPremieres(ctx context.Context, state *premiereState) {
 	premieres, err := s.config.ListPremieres(ctx)
 	if err != nil {
 		s.logger.Debug("the premieres were not read", "error", err)
+		return
 	}
+	listed := map[string]Premiere{}
 	for _, premiere := range premieres[:min(len(premieres), MaxPremiereCount)] {
-		if time.Until(premiere.ReleaseAt) <= MaxPremiereLead && !slices.Contains(state.sampled, premiere.Title) {
-			state.sampled = append(state.sampled, premiere.Title)
-			if rand.Float64() < premiere.Share {
-				delay := rand.Float64() * float64(min(time.Until(premiere.ReleaseAt)/4*3, maxPlacementSpread))
-				state.pending = append(state.pending, pendingPremiere{Premiere: premiere, fetchAt: time.Now().Add(time.Duration(delay))})
-			}
+		if _, isRepeated := listed[premiere.Title]; !isRepeated && time.Until(premiere.ReleaseAt) <= MaxPremiereLead {
+			premiere.ReleaseAt = premiere.ReleaseAt.UTC() // It makes equal times comparable with ==.
+			listed[premiere.Title] = premiere
 		}
 	}
+	state.pending = slices.DeleteFunc(state.pending, func(pending pendingPremiere) bool { return listed[pending.Title] != pending.Premiere })
+	for title, premiere := range listed {
+		s.retainPremiere(premiere)
+		if _, isDrawn := state.draws[title]; !isDrawn {
+			state.draws[title] = rand.Float64()
+		}
+		if premiere != state.listed[title] && state.draws[title] < premiere.Share {
+			delay := rand.Float64() * float64(min(time.Until(premiere.ReleaseAt)/4*3, maxPlacementSpread))
+			state.pending = append(state.pending, pendingPremiere{Premiere: premiere, fetchAt: time.Now().Add(time.Duration(delay))})
+		}
+	}
+	state.listed = listed
+}
+
+// retainPremiere keeps what the device already holds of premiere, for an earlier entry or from an earlier process.
+func (s *Seeder) retainPremiere(premiere Premiere) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if h, until := s.findHoldingLocked(premiere.Title), premiere.ReleaseAt.Add(premiereRetention); h != nil && until.After(h.keptUntil) {
+		h.keptUntil = until
+	}
+}
+
+// findHoldingLocked returns the seeded range of title, or nil.
+func (s *Seeder) findHoldingLocked(title string) *holding {
+	for _, h := range s.holdings {
+		if h.slot != noSlot && !h.isClosing() && h.peer.Title().Name() == title {
+			return h
+		}
+	}
+	return nil
 }

@@ -3,6 +3,7 @@ package watch
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -36,6 +37,8 @@ const (
 
 type entitlementHolder struct {
 	carrier Carrier
+	// guardedPaths holds the manifest paths that the CDN has refused without the entitlement, and not with it.
+	guardedPaths sync.Map
 
 	mutex   sync.Mutex
 	current *payword.Entitlement
@@ -191,13 +194,25 @@ func newLockedError(titlePath string) error {
 	return fmt.Errorf("%s belongs to a premium rendition, which needs an entitlement that has not expired: %w", titlePath, manifest.ErrForbidden)
 }
 
-// authorizeRequest adds the entitlement to a request for a premium file.
+// repeatWithEntitlement runs read, which the CDN has refused, so that its requests for titlePath have the entitlement.
+// A CDN may guard the whole directory of a premium rendition, which also holds its playlist and init section.
+func (v *Viewer) repeatWithEntitlement(titlePath string, read func() error) error {
+	v.entitlements.guardedPaths.Store(titlePath, true)
+	err := read()
+	if errors.Is(err, manifest.ErrForbidden) {
+		v.entitlements.guardedPaths.Delete(titlePath)
+	}
+	return err
+}
+
+// authorizeRequest adds the entitlement to a request for a premium or guarded file.
 func (v *Viewer) authorizeRequest(request *http.Request, titlePath string) error {
 	// Finding out whether a manifest page is premium could require that page.
 	if v.Title == nil || titlePath == "" || strings.HasPrefix(titlePath, manifest.PageDirectory+"/") {
 		return nil
 	}
-	if isPremium, err := v.Title.IsPremiumFile(request.Context(), titlePath); err != nil || !isPremium {
+	_, isGuarded := v.entitlements.guardedPaths.Load(titlePath)
+	if isPremium, err := v.Title.IsPremiumFile(request.Context(), titlePath); err != nil || !isPremium && !isGuarded {
 		return err
 	}
 	entitlement := v.getEntitlement(request.Context())

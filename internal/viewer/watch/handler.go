@@ -136,7 +136,7 @@ func (v *Viewer) serveVerified(current *exchange) error {
 		return err
 	}
 	v.routes.setRequestedURL(current.titlePath, current.upstream)
-	reader := &retryingReader{ReadSeeker: file, ctx: ctx, viewer: v}
+	reader := &retryingReader{ReadSeeker: file, ctx: ctx, viewer: v, titlePath: current.titlePath}
 	if v.stitching != nil {
 		if err := v.checkStitchedRange(current, reader); err != nil {
 			return err
@@ -185,9 +185,10 @@ func (e *exchange) serveContent(contentType string, content io.ReadSeeker) {
 // retryingReader waits for the end of an outage, and keeps the read error that http.ServeContent discards.
 type retryingReader struct {
 	io.ReadSeeker
-	ctx    context.Context
-	viewer *Viewer
-	err    error
+	ctx       context.Context
+	viewer    *Viewer
+	titlePath string
+	err       error
 }
 
 func (r *retryingReader) Read(buffer []byte) (size int, err error) {
@@ -195,13 +196,15 @@ func (r *retryingReader) Read(buffer []byte) (size int, err error) {
 		size, err = r.ReadSeeker.Read(buffer)
 		return err
 	}
+	readWithRetries := func() error { return retryWhileUnavailable(r.ctx, outageTimeout, read) }
 	// The read may have joined a prefetch, whose URL can differ from the player's.
-	if err = retryWhileUnavailable(r.ctx, outageTimeout, read); errors.Is(err, manifest.ErrForbidden) || errors.Is(err, fs.ErrNotExist) {
-		if errors.Is(err, manifest.ErrForbidden) {
-			// The entitlement's key may have been retired.
-			r.viewer.waitForEntitlementRead(r.ctx, entitlementWaitTimeout)
-		}
-		err = retryWhileUnavailable(r.ctx, outageTimeout, read)
+	switch err = readWithRetries(); {
+	case errors.Is(err, manifest.ErrForbidden):
+		// The entitlement's key may have been retired.
+		r.viewer.waitForEntitlementRead(r.ctx, entitlementWaitTimeout)
+		err = r.viewer.repeatWithEntitlement(r.titlePath, readWithRetries)
+	case errors.Is(err, fs.ErrNotExist):
+		err = readWithRetries()
 	}
 	if err != nil && err != io.EOF { //nolint:errorlint // The error of a closed connection wraps io.EOF.
 		r.err = err

@@ -2,6 +2,7 @@ package watch_test
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
@@ -87,4 +88,22 @@ func TestLockedRepresentationsAreFoundInEachPeriod(t *testing.T) {
 		}
 		testutil.RequireEqual(t, "MPD", requireBody(t, fixture.startEntry(t)), "<MPD>"+formatPeriod(firstFree)+formatPeriod(secondFree)+"</MPD>")
 	}
+}
+
+func TestEntitlementIsAddedIfACDNGuardsThePremiumDirectory(t *testing.T) {
+	content := startCDN(t)
+	content.addFiles("/t/", signFiles(t, map[string]string{
+		"master.m3u8": "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nsd.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\nhd/a.m3u8\n",
+		"sd.m3u8":     formatMedia("sd.ts"), "sd.ts": "free", "hd/a.m3u8": formatMedia(`#EXT-X-MAP:URI="init"`, "0.ts"), "hd/init": "init", "hd/0.ts": "premium",
+	}, "hd/a.m3u8"))
+	content.setIntercept(func(writer http.ResponseWriter, request *http.Request) bool {
+		isGuarded, hasEntitlement := strings.Contains(request.URL.Path, "/hd/"), request.URL.Query().Has(manifest.EntitlementParameter)
+		if isGuarded != hasEntitlement {
+			writer.WriteHeader(http.StatusForbidden)
+		}
+		return isGuarded != hasEntitlement
+	})
+	fixture := newFixture(t, content.URL+"/t/")
+	fixture.options.Entitlement = &payword.Entitlement{ExpiresAt: time.Now().Add(time.Hour).Unix()}
+	requirePlayback(t, fixture.startEntry(t), "free init premium")
 }

@@ -93,7 +93,7 @@ func (v *Viewer) fetchText(current *exchange, candidates []*url.URL, timeout tim
 		}
 		return nil
 	}
-	err = retryWhileUnavailable(current.request.Context(), timeout, func() error {
+	fetchAny := func() error {
 		target := v.source.ChooseURL(candidates)
 		err := fetchFrom(target)
 		// A CDN of segments need not have the playlists, so its refusal says nothing about the file.
@@ -101,7 +101,11 @@ func (v *Viewer) fetchText(current *exchange, candidates []*url.URL, timeout tim
 			err = fetchFrom(candidates[0])
 		}
 		return err
-	})
+	}
+	fetch := func() error { return retryWhileUnavailable(current.request.Context(), timeout, fetchAny) }
+	if err = fetch(); errors.Is(err, manifest.ErrForbidden) && current.titlePath != "" && v.getEntitlement(current.request.Context()) != nil {
+		err = v.repeatWithEntitlement(current.titlePath, fetch)
+	}
 	if err == nil && int64(len(data)) > maxSize {
 		err = fmt.Errorf("the response has more than %d bytes", maxSize)
 	}
