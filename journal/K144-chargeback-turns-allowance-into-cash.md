@@ -17,9 +17,9 @@ The history checker assumed that a chargeback takes all at once, and failed. It 
 the model's by a part of the chargebacks that only falls and never exceeds the escrow. From a balance without escrow on, it is as exact as before.
 The reported `pending` is no bound, because the reply may come from the broker's own retry.
 
-**What remains.** A tester of this fix, which is a model, showed the same exchange across classes. If the deposit is spent and the other class is in escrow, the chargeback records debt, which a deposit of
-either class repays before the refund. A lot has one class and one reference, so waiting for both needs two lots for one chargeback. There was no time to build and test that.
-`TestChargebackOfAllowanceExchangesNoLaterTopUpForCashInEscrow` is expected to fail.
+**Across classes.** A tester of this fix, which is a model, showed the same exchange across classes. If the deposit is spent and the other class is in escrow, the chargeback records debt, which a deposit of
+either class repays before the refund. The ledger now [counts tokens at their chain's open](tokens-count-at-the-open.md), and a chargeback waits for the escrow of both classes.
+See `TestChargebackOfAllowanceExchangesNoLaterTopUpForCashInEscrow`.
 
 **Tests.** `TestChargebackOfCashInEscrowTakesAllowanceOnlyForRedeemedTokens` and `TestAllowanceAfterAChargebackOfEscrowedCashStaysAllowance`.
 

@@ -7,7 +7,7 @@ Had the chain settled first, 99,900 would have been a shortfall. An allowance th
 
 **Cause.** A lot took any deposits beyond the escrow, whenever they had been made.
 
-**Fix.** From ledger version 4, a waiting correction takes only the refunds of the chains that preceded it. What those can no longer refund is its shortfall. Chains of allowance
+**First fix.** From ledger version 4, a waiting correction takes only the refunds of the chains that preceded it. What those can no longer refund is its shortfall. Chains of allowance
 now get the tag of later chains too, because a later top-up can fund one while a lot waits. A chargeback still takes from a later deposit, since the account owes it either way.
 
 If a second correction has to wait for a later chain, all open chains count as earlier than both, as they already did for promo.
@@ -19,8 +19,8 @@ amount, so that amount counted as used twice. Shortfalls are now entered after a
 
 A tester of the fix, which is a model, found that it made a later expiring gift permanent: the tokens were the correction's shortfall, and also lowered the gift. They now count once.
 
-**What remains.** That tester also showed two cases in which a later deposit still pays. The chain may hold earnings beside the corrected deposit, and the correction then takes their refund. Or a second correction has made
-all chains earlier. The refund limit was the attempt that needs no new state. An exact fix needs the deposits and the escrow that precede each lot, where an account has one counter and one tag.
-The account loses at most what it had spent of the corrected deposit. `TestCorrectionTakesNoRefundOfEarningsAfterALaterDeposit` and `TestFirstOfTwoWaitingCorrectionsTakesNoRefundOfALaterChain` are expected to fail.
+**Final fix.** That tester also showed two cases in which a later deposit still paid. The chain may hold earnings beside the corrected deposit, and the correction then takes their refund. Or a second correction has made
+all chains earlier. The ledger now [counts tokens at their chain's open](tokens-count-at-the-open.md), which replaces the tags and the limit.
+See `TestCorrectionTakesNoRefundOfEarningsAfterALaterDeposit` and `TestFirstOfTwoWaitingCorrectionsTakesNoRefundOfALaterChain`.
 
 **Tests.** `TestGiftAfterAWaitingCorrectionStillExpires`, `TestWaitingCorrectionTakesNoLaterDeposit`, for each class and with a later chain, and `TestSecondCorrectionAwaitsTheChainOfALaterDeposit`.

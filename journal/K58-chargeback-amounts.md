@@ -15,7 +15,7 @@ Each local repair of the two lists that the finds suggested had a counterexample
 class, with the use between them. A chargeback replays it without its deposit, as [the manual](../docs/finance.md#chargebacks-and-corrections) describes. Use is the fall of the deposits from one
 operation to the next, so payments do not touch the list. The lists of version 3 no longer grow, and give a lower bound for deposits from before the upgrade.
 
-A chain that is opened while a lot waits gets a tag in three spare bits of its escrow record. Its tokens spare the lot, and its escrow does not delay it.
+At first, a chain that was opened while a lot waited got a tag in three spare bits of its escrow record, so that its tokens spared the lot. The ledger now [counts tokens at their chain's open](tokens-count-at-the-open.md) instead.
 
 ## Failed attempts
 
@@ -25,14 +25,14 @@ A chain that is opened while a lot waits gets a tag in three spare bits of its e
   correction that had been waiting for it. An earlier correction gave way to a later chargeback. A deposit repaid the debt for escrow before the debt for spent credit.
 - The model, at 1,500 seeds, found that the first of those repairs let a waiting correction take earnings. It had counted a new deposit that repaid debt as credit that stood in for the escrow.
 
-## What remains
+## Earnings in escrow
 
 If earnings were in escrow, a chargeback recorded debt for them, and a deposit that repaid this debt counted as used. A later correction then reported a shortfall, in the account's favour.
 Since [K144](K144-chargeback-turns-allowance-into-cash.md), a chargeback of cash waits for those earnings too, which it turns into deposits for its lot. See `TestChargebackAwaitsEarningsInEscrow`.
 
 That attempt fails if a correction is already waiting. The ledger does not know which chain holds deposits, so the correction would take the refund of the earnings, and the account would
-owe the chargeback as well. See `TestWaitingCorrectionTakesNoEarningsThatAChargebackNeeds`. In that case the debt, and so the bug, remains.
-`TestCorrectionTakesADepositThatRepaidDebtForEscrowedEarnings` is expected to fail, and the seeded comparison excuses no other case.
+owe the chargeback as well. See `TestWaitingCorrectionTakesNoEarningsThatAChargebackNeeds`. That case was fixed last, by counting tokens at the open.
+See `TestCorrectionTakesADepositThatRepaidDebtForEscrowedEarnings`.
 
 ## Cost
 
@@ -60,6 +60,3 @@ were in the use of version 3's lists, so only deposits from before the upgrade w
 
 The first cause explains both seeds. A new seeded test of histories that span versions 2 to 4 found the other two: 60 of 50,000 accounts lost too much before the fixes, and none of 250,000 after them.
 The model exempts no seed, and passed with 1,500. See `TestChargebacksOfDowngradedAndCancelledTopUpsLeaveNoDebt` and `TestChargebacksAfterAnUpgradeTakeNoMoreThanTheDeposits`.
-
-`TestRefundedChainsChangeNoOutcomeOfTheOracle` lowers its bound by what an account with the remaining excess uses beyond the oracle's credit. The two histories differ from there on, and the
-ledger's corrections rightly find deposits that the oracle has spent on that debt. One of 100,000 accounts showed it.

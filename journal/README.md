@@ -9,6 +9,7 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [The payee's shard redeems](redeeming-shard.md)
 - [Limits on unredeemed credit and unpaid chunks](unredeemed-credit.md)
 - [Taking back deposits without touching earnings](deposits-and-earnings.md)
+- [Tokens count as used at their chain's open](tokens-count-at-the-open.md)
 - [A chargeback after a correction](chargebacks-and-corrections.md)
 - [One purchase, at the price shown](purchases.md)
 - [Answers that survive a retry, a period close and a typo](write-ids.md)

@@ -30,13 +30,15 @@ type account struct {
 const (
 	flagFrozen = 1 << iota
 	// Invariant: flagInDebt is set exactly if the debt is positive, and then
-	// the available cash and allowance are zero.
+	// the available cash and allowance are zero unless the account has a timeline.
 	flagInDebt
 	// flagHasFunds is set if the account has a row of funds, and flagHasLots if that lists a lot.
 	flagHasFunds
 	flagHasLots
 	// flagErased is set from an op.Erase until billing sends the name again.
 	flagErased
+	// flagHasTimeline is set if state.timelines has the account.
+	flagHasTimeline
 )
 
 // accountExtension holds the fields that only billing and spending use.
@@ -137,24 +139,25 @@ func (s *Shard) ensureExtension(account *account) *accountExtension {
 }
 
 // addCredit adds amount to the available balance of class. Cash and allowance
-// repay debt first.
+// repay debt first, which a timeline leaves to advanceTimeline.
 func (s *Shard) addCredit(row *accountRow, class payword.Class, amount int64) {
 	account := &row.value
 	*account.available.Of(class) += amount
-	if account.flags&flagInDebt != 0 && class != payword.Promo && amount > 0 {
-		extension := s.ensureExtension(account)
-		repaid := min(amount, extension.debt)
-		if history := s.findBillingHistory(row, class); history != nil {
-			// The debt for deposits in escrow is repaid last, and those then count as deposits again.
-			history.chargedBack -= max(0, repaid-max(0, extension.debt-history.chargedBack))
-		}
+	if account.flags&(flagInDebt|flagHasTimeline) == flagInDebt && class != payword.Promo && amount > 0 {
+		repaid := min(amount, s.readDebt(account))
 		s.debitAvailable(row, class, repaid)
-		if extension.debt -= repaid; extension.debt == 0 {
-			account.flags &^= flagInDebt
-		}
-		*s.totals.DebtRepaid.Of(class) += repaid
-		s.emitMovement(EventDebtRepaid, row, class, repaid)
+		s.recordRepayment(row, class, repaid)
 	}
+}
+
+// recordRepayment lowers the debt by amount, which the caller has taken from class.
+func (s *Shard) recordRepayment(row *accountRow, class payword.Class, amount int64) {
+	extension := s.ensureExtension(&row.value)
+	if extension.debt -= amount; extension.debt == 0 {
+		row.value.flags &^= flagInDebt
+	}
+	*s.totals.DebtRepaid.Of(class) += amount
+	s.emitMovement(EventDebtRepaid, row, class, amount)
 }
 
 // checkStanding returns the code that keeps the account from opening and

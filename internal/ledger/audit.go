@@ -221,6 +221,12 @@ func (s *state) countInconsistentFunds(promoEscrow int64) (count int64) {
 		funds := &s.funds.readRow(index).value
 		account := &s.accounts.readRow(funds.accountIndex).value
 		promoEscrow -= funds.promoEscrow
+		if t := s.timelines[s.funds.readRow(index).key]; t != nil {
+			if !t.matchesEscrow(account, funds) {
+				count++
+			}
+			continue
+		}
 		var lotSums ClassAmounts
 		for number := funds.firstLot; number != 0; number = s.lots.readRow(number - 1).value.next {
 			lot := &s.lots.readRow(number - 1).value

@@ -3,7 +3,6 @@ package ledger
 import (
 	"encoding/binary"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -14,13 +13,16 @@ import (
 // From op.Version4, an account with a disputable deposit keeps the recent billing operations of
 // its cash and of its allowance, with the use of deposits between them. A chargeback replays
 // them without its deposit. Use is the fall of the deposits from one operation to the next, so
-// payments never touch this state. See journal/K58-chargeback-amounts.md.
+// payments never touch this state, and it ends where the account's timeline begins.
+// See journal/K58-chargeback-amounts.md.
 
 const (
 	// A history keeps its last minBillingRecordCount records, and those of the last
 	// Policy.DisputeWindow up to maxBillingRecordCount.
 	minBillingRecordCount = 6
 	maxBillingRecordCount = 1024
+
+	dayDuration = 24 * time.Hour
 )
 
 // billingHistory is keyed by buildHistoryKey.
@@ -31,14 +33,10 @@ type billingHistory struct {
 	droppedOverlap int64
 	// use followed the last record, and left deposits. Invariant: a replay ends with deposits.
 	use, deposits int64
-	// chargedBack is the part of funds.cashDeposits that was in escrow at a chargeback before
-	// op.Version4, which recorded debt for it. It is neither a deposit nor earnings.
-	chargedBack int64
 	// firstNumber and lastNumber are indexes of billingRecords plus 1, or 0.
 	firstNumber, lastNumber uint32
 	recordCount             uint32
-	// chargebackLotNumber is the index plus 1 of the lot of the latest chargeback that has no record, or 0.
-	chargebackLotNumber uint32
+	_                       uint32
 }
 
 type billingKind uint8
@@ -50,15 +48,13 @@ const (
 	// billingTopUp raises the deposits to a level, and billingLowering lowers them to it.
 	billingTopUp
 	billingLowering
-	// billingOwedEscrow precedes a debtor's top-up, which does not count the deposits up to its amount, because their refund repays debt.
-	billingOwedEscrow
 )
 
 // billingRecord is one operation of a billingHistory.
 type billingRecord struct {
 	// use preceded the operation.
 	use, amount int64
-	// fingerprint is that of the reference or, if isChargedBack is 1, the index plus 1 of the chargeback's lot.
+	// fingerprint is that of a deposit's reference, or 0.
 	fingerprint uint64
 	// nextNumber continues the list of the history, or that of state.freeBillingRecordNumber.
 	nextNumber uint32
@@ -77,26 +73,18 @@ func buildHistoryKey(row *accountRow, class payword.Class) *[16]byte {
 }
 
 // replayState is what remains of the deposits, and the use that they did not cover.
-type replayState struct {
-	deposits, owed int64
-	// owedEscrow is set by a billingOwedEscrow, for the next record.
-	owedEscrow int64
-}
+type replayState struct{ deposits, owed int64 }
 
-func (r *replayState) applyUse(amount int64) {
-	covered := min(amount, r.deposits)
-	r.deposits, r.owed = r.deposits-covered, r.owed+amount-covered
-}
+func (r *replayState) applyUse(amount int64) { r.owed += debitCounter(&r.deposits, amount) }
 
 func (r *replayState) applyOperation(record *billingRecord) {
-	switch record.kind {
-	case billingAddition:
+	switch {
+	case record.isChargedBack != 0:
+	case record.kind == billingAddition:
 		r.deposits = max(0, r.deposits+record.amount)
-	case billingTopUp:
-		r.deposits, r.owedEscrow = max(r.deposits, record.amount+r.owedEscrow), 0
-	case billingOwedEscrow:
-		r.owedEscrow = min(r.deposits, record.amount)
-	case billingLowering:
+	case record.kind == billingTopUp:
+		r.deposits = max(r.deposits, record.amount)
+	case record.kind == billingLowering:
 		r.deposits = min(r.deposits, record.amount)
 	}
 }
@@ -106,184 +94,151 @@ func (r replayState) computeFall(later replayState) int64 {
 	return r.deposits - later.deposits + later.owed - r.owed
 }
 
-func (h *billingHistory) replayRecords(records []*billingRecord) replayState {
-	return h.replayUpToChargeback(records, math.MaxUint64)
+// loadedHistory is a copy of a billingHistory with its records, oldest first.
+type loadedHistory struct {
+	billingHistory
+	records       []billingRecord
+	disputeWindow time.Duration
+	// storedCount is the number of records that have not been added since the load.
+	storedCount int
 }
 
-// replayUpToChargeback omits only the deposits whose chargebacks have a lot number of at most lastLotNumber.
-func (h *billingHistory) replayUpToChargeback(records []*billingRecord, lastLotNumber uint64) replayState {
-	replayed := replayState{deposits: h.baseDeposits}
-	for _, record := range records {
-		if replayed.applyUse(record.use); record.isChargedBack == 0 || record.fingerprint > lastLotNumber {
-			replayed.applyOperation(record)
-		} else {
-			replayed.owedEscrow = 0
+func (s *Shard) needsBillingHistory(account *account, class payword.Class) bool {
+	return s.version >= op.Version4 && class != payword.Promo && s.hasDisputableDeposit(account)
+}
+
+func (s *Shard) computeDay() uint16 { return uint16(s.entry.wallMillis / dayDuration.Milliseconds()) }
+
+// loadBillingHistory returns the history of class, or a new one that starts with deposits.
+func (s *Shard) loadBillingHistory(row *accountRow, class payword.Class, deposits int64) *loadedHistory {
+	history := &loadedHistory{billingHistory: billingHistory{baseDeposits: deposits, deposits: deposits}, disputeWindow: s.policy.DisputeWindow}
+	if index, found := s.billingHistories.findRow(buildHistoryKey(row, class)); found {
+		history.billingHistory = s.billingHistories.readRow(index).value
+	}
+	history.records = make([]billingRecord, 0, history.recordCount+1)
+	for number := history.firstNumber; number != 0; number = s.billingRecords.readRow(number - 1).nextNumber {
+		history.records = append(history.records, *s.billingRecords.readRow(number - 1))
+	}
+	history.storedCount = len(history.records)
+	return history
+}
+
+// storeBillingHistory replaces the history of class, and reuses the rows of its records.
+func (s *Shard) storeBillingHistory(row *accountRow, class payword.Class, history *loadedHistory) {
+	stored := s.billingHistories.ensureValue(&s.versions, buildHistoryKey(row, class))
+	if stored.lastNumber != 0 {
+		s.billingRecords.editRow(&s.versions, stored.lastNumber-1).nextNumber = s.freeBillingRecordNumber
+		s.freeBillingRecordNumber = stored.firstNumber
+	}
+	*stored = history.billingHistory
+	stored.firstNumber, stored.lastNumber, stored.recordCount = 0, 0, uint32(len(history.records))
+	link := &stored.firstNumber
+	for _, record := range history.records {
+		if stored.lastNumber = s.freeBillingRecordNumber; stored.lastNumber == 0 {
+			stored.lastNumber = s.billingRecords.appendRow(&s.versions) + 1
 		}
+		slot := s.billingRecords.editRow(&s.versions, stored.lastNumber-1)
+		record.nextNumber = 0
+		s.freeBillingRecordNumber, *slot, *link = slot.nextNumber, record, stored.lastNumber
+		link = &slot.nextNumber
+	}
+}
+
+func (h *loadedHistory) replayRecords() replayState {
+	replayed := replayState{deposits: h.baseDeposits}
+	for index := range h.records {
+		replayed.applyUse(h.records[index].use)
+		replayed.applyOperation(&h.records[index])
 	}
 	replayed.applyUse(h.use)
 	return replayed
 }
 
-// convertToUse records that amount, which the correction of r awaited from escrow, had been used before it.
-func (r *billingRecord) convertToUse(amount int64) {
-	if r.use += amount; r.kind == billingAddition {
-		r.amount += amount
-	}
+// replayStoredRecords returns the deposits after the last record that was loaded.
+func (h *loadedHistory) replayStoredRecords() int64 {
+	stored := loadedHistory{billingHistory: billingHistory{baseDeposits: h.baseDeposits}, records: h.records[:h.storedCount]}
+	return stored.replayRecords().deposits
 }
 
-// listBillingRecords returns the records of history for writing, oldest first.
-func (s *Shard) listBillingRecords(history *billingHistory) []*billingRecord {
-	records := make([]*billingRecord, history.recordCount)
-	number := history.firstNumber
-	for index := range records {
-		records[index] = s.billingRecords.editRow(&s.versions, number-1)
-		number = records[index].nextNumber
-	}
-	return records
+// findRecord returns the index of the deposit with fingerprint, or -1.
+func (h *loadedHistory) findRecord(fingerprint uint64) int {
+	return slices.IndexFunc(h.records, func(record billingRecord) bool { return record.fingerprint == fingerprint })
 }
 
-// findBillingRecord returns the record of the operation with reference, or nil.
-func findBillingRecord(records []*billingRecord, reference Reference) *billingRecord {
-	if index := slices.IndexFunc(records, func(record *billingRecord) bool {
-		return record.isChargedBack == 0 && record.fingerprint == computeFingerprint(reference)
-	}); index >= 0 {
-		return records[index]
-	}
-	return nil
-}
-
-// findBillingHistory returns the history of class for writing, or nil.
-func (s *Shard) findBillingHistory(row *accountRow, class payword.Class) *billingHistory {
-	if index, found := s.billingHistories.findRow(buildHistoryKey(row, class)); found {
-		return &s.billingHistories.editRow(&s.versions, index).value
-	}
-	return nil
-}
-
-// updateBillingHistory returns the history of class with the use up to now, or nil if the account
-// needs none. It must be called before the operation changes the account's balance.
-func (s *Shard) updateBillingHistory(accountIndex uint32, class payword.Class) *billingHistory {
-	row := s.accounts.editRow(&s.versions, accountIndex)
-	if s.version < op.Version4 || class == payword.Promo || !s.hasDisputableDeposit(&row.value) {
-		return nil
-	}
-	if class == payword.Cash {
-		s.ensureFunds(accountIndex)
-	}
-	history := s.findBillingHistory(row, class)
-	if history == nil {
-		chargedBack := s.readChargedBack(row, class)
-		history = s.billingHistories.ensureValue(&s.versions, buildHistoryKey(row, class))
-		history.chargedBack = chargedBack
-		history.deposits = s.measureDeposits(row, class, history)
-		history.baseDeposits = history.deposits
-	}
-	if use := history.deposits - s.measureDeposits(row, class, history); use >= 0 {
-		history.use, history.deposits = history.use+use, history.deposits-use
+// recordUse brings the history up to the current deposits. Only a restore raises those without a record.
+func (h *loadedHistory) recordUse(deposits int64, day uint16) {
+	if use := h.deposits - deposits; use >= 0 {
+		h.use, h.deposits = h.use+use, deposits
 	} else {
-		s.appendBillingRecord(history, billingAddition, -use, Reference{})
-	}
-	return history
-}
-
-// measureDeposits returns the deposits of class, escrow included, that no correction or chargeback has claimed.
-// It lowers history.chargedBack by what has been used of that.
-func (s *Shard) measureDeposits(row *accountRow, class payword.Class, history *billingHistory) int64 {
-	if class == payword.Allowance {
-		return max(0, s.computeRetainedAllowance(row))
-	}
-	funds := s.editFunds(row)
-	deposits := max(0, funds.cashDeposits-s.sumDueLots(funds, class))
-	history.chargedBack = min(history.chargedBack, deposits)
-	return deposits - history.chargedBack
-}
-
-// readChargedBack returns billingHistory.chargedBack. Without a history, all debt may be for deposits in escrow.
-func (s *Shard) readChargedBack(row *accountRow, class payword.Class) int64 {
-	if class != payword.Cash || s.version < op.Version3 {
-		return 0
-	}
-	if history := s.findBillingHistory(row, class); history != nil {
-		return history.chargedBack
-	}
-	return s.readDebt(&row.value)
-}
-
-// recordBillingOperation adds an operation to the history of class, if the account needs one.
-func (s *Shard) recordBillingOperation(accountIndex uint32, class payword.Class, kind billingKind, amount int64, reference Reference) {
-	history := s.updateBillingHistory(accountIndex, class)
-	if history == nil {
-		return
-	}
-	var owedEscrow int64
-	if kind == billingTopUp {
-		owedEscrow = min(history.deposits, s.readDebt(&s.accounts.readRow(accountIndex).value))
-	}
-	deposits := history.deposits
-	if owedEscrow > 0 {
-		s.appendBillingRecord(history, billingOwedEscrow, owedEscrow, Reference{})
-	}
-	if s.appendBillingRecord(history, kind, amount, reference); owedEscrow > 0 {
-		history.deposits = max(deposits, amount+owedEscrow)
+		h.appendRecord(billingRecord{kind: billingAddition, amount: -use, day: day})
 	}
 }
 
-func (s *Shard) appendBillingRecord(history *billingHistory, kind billingKind, amount int64, reference Reference) {
-	const day = 24 * time.Hour
-	added := billingRecord{use: history.use, amount: amount, fingerprint: computeFingerprint(reference), day: uint16(s.entry.wallMillis / day.Milliseconds()), kind: kind}
-	for history.recordCount >= minBillingRecordCount {
-		age := time.Duration(int(added.day)-int(s.billingRecords.readRow(history.firstNumber-1).day)-1) * day
-		if age < s.policy.DisputeWindow && history.recordCount < maxBillingRecordCount {
+// recordStep adds the operation of step, which adds change to deposits.
+func (h *loadedHistory) recordStep(step *timelineStep, deposits, change int64) {
+	h.recordUse(deposits, step.day)
+	added, moved := billingRecord{kind: billingAddition, amount: change, fingerprint: step.fingerprint, day: step.day}, int64(0)
+	if step.isLevel() {
+		counted := step.found - deposits
+		if added.kind = billingTopUp; step.kind == stepLowering {
+			added.kind, counted = billingLowering, min(step.found, step.level)-(deposits+change)
+		}
+		// The level has counted escrow that turned out to be used. That use follows the operation, or else lowers its level.
+		moved = h.removeLatestUse(counted)
+		added.amount = step.level - (counted - moved)
+	}
+	h.appendRecord(added)
+	h.use, h.deposits = moved, h.deposits-moved
+}
+
+// removeLatestUse removes up to amount of the latest use, as long as all of that returns to the deposits. It returns what it has removed.
+func (h *loadedHistory) removeLatestUse(amount int64) (removed int64) {
+	for index := len(h.records); index >= -1 && removed < amount; index-- {
+		counter, change := &h.baseDeposits, amount-removed
+		if index >= 0 {
+			if counter = &h.use; index < len(h.records) {
+				counter = &h.records[index].use
+			}
+			change = -min(change, *counter)
+		}
+		part := max(change, -change)
+		if *counter += change; part > 0 && h.replayRecords().deposits != h.deposits+part {
+			*counter -= change
 			break
 		}
-		s.dropFirstBillingRecord(history)
+		h.deposits, removed = h.deposits+part, removed+part
 	}
-	number := s.freeBillingRecordNumber
-	if number == 0 {
-		number = s.billingRecords.appendRow(&s.versions) + 1
-	}
-	slot := s.billingRecords.editRow(&s.versions, number-1)
-	s.freeBillingRecordNumber, *slot = slot.nextNumber, added
-	if history.recordCount++; history.lastNumber == 0 {
-		history.firstNumber = number
-	} else {
-		s.billingRecords.editRow(&s.versions, history.lastNumber-1).nextNumber = number
-	}
-	replayed := replayState{deposits: history.deposits}
-	replayed.applyOperation(&added)
-	history.lastNumber, history.use, history.deposits = number, 0, replayed.deposits
+	return removed
 }
 
-// dropFirstBillingRecord requires a history with more than one record.
-func (s *Shard) dropFirstBillingRecord(history *billingHistory) {
-	number := history.firstNumber
-	record, replayed := s.billingRecords.editRow(&s.versions, number-1), replayState{deposits: history.baseDeposits}
+func (h *loadedHistory) appendRecord(added billingRecord) {
+	for len(h.records) >= minBillingRecordCount {
+		if age := time.Duration(int(added.day)-int(h.records[0].day)-1) * dayDuration; age < h.disputeWindow && len(h.records) < maxBillingRecordCount {
+			break
+		}
+		h.dropFirstRecord()
+	}
+	replayed := replayState{deposits: h.deposits}
+	replayed.applyOperation(&added)
+	added.use, h.use, h.deposits = h.use, 0, replayed.deposits
+	h.records = append(h.records, added)
+}
+
+func (h *loadedHistory) dropFirstRecord() {
+	record, replayed := &h.records[0], replayState{deposits: h.baseDeposits}
 	replayed.applyUse(record.use)
 	found := replayed.deposits
-	if record.isChargedBack == 0 {
-		replayed.applyOperation(record)
-	} else {
-		history.chargebackLotNumber = uint32(record.fingerprint)
-	}
+	replayed.applyOperation(record)
 	overlap := max(0, found-replayed.deposits)
 	if record.kind == billingTopUp && record.isChargedBack == 0 {
 		overlap = min(found, record.amount)
 	}
-	history.baseDeposits, history.droppedOverlap = replayed.deposits, min(history.droppedOverlap+overlap, MaxAmount)
-	history.firstNumber, history.recordCount = record.nextNumber, history.recordCount-1
-	if replayed.owedEscrow > 0 {
-		s.billingRecords.editRow(&s.versions, record.nextNumber-1).amount += replayed.owedEscrow
-	}
-	*record, s.freeBillingRecordNumber = billingRecord{nextNumber: s.freeBillingRecordNumber}, number
+	h.baseDeposits, h.droppedOverlap, h.records = replayed.deposits, min(h.droppedOverlap+overlap, MaxAmount), h.records[1:]
+	h.storedCount = max(0, h.storedCount-1)
 }
 
 // checkBillingHistoryStructure verifies that each list of records ends, and has its stated length.
 func (s *state) checkBillingHistoryStructure() error {
-	for index := range s.billingRecords.rowCount {
-		if record := s.billingRecords.readRow(index); record.isChargedBack != 0 && record.fingerprint-1 >= uint64(s.lots.rowCount) {
-			return fmt.Errorf("billing record %d refers to lot number %d of %d", index, record.fingerprint, s.lots.rowCount)
-		}
-	}
 	var linkedCount uint32
 	measureList := func(number uint32) (length, lastNumber uint32) {
 		for ; number != 0 && number <= s.billingRecords.rowCount && linkedCount <= s.billingRecords.rowCount; number = s.billingRecords.readRow(number - 1).nextNumber {
@@ -294,8 +249,8 @@ func (s *state) checkBillingHistoryStructure() error {
 	for index := range s.billingHistories.rowCount {
 		history := &s.billingHistories.readRow(index).value
 		length, lastNumber := measureList(history.firstNumber)
-		if length != history.recordCount || lastNumber != history.lastNumber || lastNumber > s.billingRecords.rowCount || history.chargebackLotNumber > s.lots.rowCount {
-			return fmt.Errorf("billing history %d has %d records, expected %d, and refers to lot number %d", index, length, history.recordCount, history.chargebackLotNumber)
+		if length != history.recordCount || lastNumber != history.lastNumber || lastNumber > s.billingRecords.rowCount {
+			return fmt.Errorf("billing history %d has %d records, expected %d", index, length, history.recordCount)
 		}
 	}
 	if _, lastNumber := measureList(s.freeBillingRecordNumber); linkedCount != s.billingRecords.rowCount || lastNumber > linkedCount {

@@ -108,7 +108,7 @@ func TestRefundOfCashThatVersion3ChargedBackIsNeitherDepositNorEarnings(t *testi
 	a.redeemChain(terms, 0, true)
 	a.adjustDeposits(payword.Cash, -100)
 	a.applyOperation(&op.PayInvoice{Account: a.account, Reference: a.makeReference(), Amount: 100})
-	expectEqual(t, "balance", a.getBalance(a.account), protocol.Balance{Cash: 100})
+	expectEqual(t, "balance", a.getBalance(a.account), protocol.Balance{Allowance: 100})
 }
 
 func TestLaterChainsNeitherUseNorDelayAWaitingLot(t *testing.T) {

@@ -55,7 +55,7 @@ func (s *Shard) chargeBackDeposit(chargeback *op.ChargeBack, result *Result) pro
 		record.flags |= flagChargedBack
 		s.deposits.setRow(&s.versions, chargeback.Reference, record)
 		if s.recordWrite(); s.version >= op.Version4 {
-			s.replayChargeback(row, &record, chargeback.Reference)
+			s.replayChargeback(&record, chargeback.Reference)
 		} else {
 			s.reverseDeposit(row, &record, chargeback.Reference)
 		}
@@ -93,26 +93,33 @@ func (s *Shard) reverseDeposit(row *accountRow, record *depositRecord, reference
 // takeCredit takes amount from cause.Class, then from cash and allowance, and records the rest as
 // debt. It leaves escrow alone, so payees lose nothing. Its events have the other fields of cause.
 func (s *Shard) takeCredit(row *accountRow, amount int64, cause Event) {
-	account := &row.value
-	emit := func(kind EventKind, class payword.Class, amount int64) {
-		event := cause
-		if event.Kind, event.Account, event.Class, event.Amount = kind, row.key, class, amount; amount != 0 {
-			s.emitAccountEvent(event)
-		}
-	}
+	cause.Account = row.key
 	for _, class := range [...]payword.Class{cause.Class, payword.Cash, payword.Allowance} {
-		taken := min(amount, *account.available.Of(class))
-		amount -= taken
-		s.debitAvailable(row, class, taken)
-		*s.totals.ChargedBack.Of(class) += taken
-		emit(EventChargedBack, class, taken)
+		cause.Amount = min(amount, *row.value.available.Of(class))
+		amount -= cause.Amount
+		s.debitAvailable(row, class, cause.Amount)
+		s.recordChargedBack(class, cause)
 	}
-	if amount > 0 {
-		s.ensureExtension(account).debt += amount
-		account.flags |= flagInDebt
-		s.totals.DebtIncurred += amount
-		emit(EventDebtIncurred, cause.Class, amount)
+	if cause.Amount = amount; amount > 0 {
+		s.incurDebt(row, cause)
 	}
+}
+
+// recordChargedBack records that the caller has taken event.Amount from class.
+func (s *Shard) recordChargedBack(class payword.Class, event Event) {
+	*s.totals.ChargedBack.Of(class) += event.Amount
+	if event.Kind, event.Class = EventChargedBack, class; event.Amount != 0 {
+		s.emitAccountEvent(event)
+	}
+}
+
+// incurDebt adds event.Amount, which is positive, to the debt.
+func (s *Shard) incurDebt(row *accountRow, event Event) {
+	s.ensureExtension(&row.value).debt += event.Amount
+	row.value.flags |= flagInDebt
+	s.totals.DebtIncurred += event.Amount
+	event.Kind = EventDebtIncurred
+	s.emitAccountEvent(event)
 }
 
 // deductCorrections returns amount, which the deposit of record added, less what later corrections have taken

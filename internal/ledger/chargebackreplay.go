@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"maps"
 	"math"
 	"slices"
 
@@ -16,76 +15,59 @@ type unrecordedDeposit struct {
 	// amount is at least what the deposit added to the start of the history, or had paid for by
 	// then. At most unusedLimit of it was unused, or up to unusedMargin more.
 	amount, unusedLimit, unusedMargin int64
-	// released is in escrow, and a correction has given it up to the chargeback.
-	released int64
 	// shortfall may belong to amount too.
 	shortfall int64
 }
 
 // replayChargeback takes the deposit of record back. A lot under reference has the outcome.
-func (s *Shard) replayChargeback(row *accountRow, record *depositRecord, reference Reference) {
-	class, history := record.class, s.updateBillingHistory(record.accountIndex, record.class)
-	amount, shortfall := s.omitDeposit(row, history, record, reference)
-	// Other credit, or a debt that other credit repays, would be exchanged for the escrow at its refund.
-	funds := s.ensureFunds(record.accountIndex)
-	claimable := s.measureDeposits(row, class, history)
-	claimsEarnings := class == payword.Cash && !s.hasWaitingCorrection(funds, class)
-	if claimsEarnings {
-		claimable = funds.getHoldings(&row.value, class) - s.sumDueLots(funds, class) - history.chargedBack
+func (s *Shard) replayChargeback(record *depositRecord, reference Reference) {
+	row, t := s.ensureTimeline(record.accountIndex)
+	step := timelineStep{
+		kind: stepChargeback, class: record.class, fingerprint: computeFingerprint(reference), amount: record.credited, level: record.requested,
+		isRecorded: record.flags&flagInBillingHistory != 0, deposit: unrecordedDeposit{amount: record.credited, unusedLimit: record.credited},
+		lotNumber: s.storeLot(reference, lot{accountIndex: record.accountIndex, class: record.class, cause: causeChargeback, isDue: 1}),
 	}
-	inEscrow := max(0, min(amount, claimable)-*row.value.available.Of(class))
-	added := lot{remaining: inEscrow, taken: amount - inEscrow, shortfall: shortfall, accountIndex: record.accountIndex, class: class, cause: causeChargeback, isDue: 1}
-	event := Event{Class: class, Reference: reference, Operator: s.operator, Note: s.text}
-	if s.takeCredit(row, added.taken, event); claimsEarnings {
-		// A lot consists of deposits, so these earnings become some. An earlier correction would take them first.
-		funds.addDeposits(class, max(0, inEscrow-s.measureDeposits(row, class, history)))
+	if !step.isRecorded {
+		step.deposit = s.deductEarlierLists(row, record, reference)
+		s.chargeReleasedEscrow(t, step.lotNumber)
 	}
-	number := s.insertLot(reference, added)
-	if added.taken > 0 {
-		number = 0 // The operation has its event.
-	}
-	if s.collectLots(row, class, number); shortfall > 0 {
-		s.totals.Shortfall += shortfall
-		event.Kind, event.Account, event.Amount = EventShortfall, row.key, shortfall
-		s.emitAccountEvent(event)
-	}
+	s.appendStep(t, step)
+	s.advanceTimeline(row, t, step.lotNumber)
 }
 
-func (s *Shard) hasWaitingCorrection(funds *funds, class payword.Class) bool {
-	for _, lotRow := range s.listLots(funds, class) {
-		if lotRow.value.cause != causeChargeback {
-			return true
+// chargeReleasedEscrow gives the lot with lotNumber what deductCorrections has released of the corrections that were pending at the upgrade.
+func (s *Shard) chargeReleasedEscrow(t *timeline, lotNumber uint32) {
+	for index := range slices.Backward(t.steps) {
+		if step := &t.steps[index]; step.precedesVersion4 && step.kind == stepAdjustment {
+			if released := step.amount - step.taken - s.lots.readRow(step.lotNumber-1).value.remaining; released > 0 {
+				step.amount -= released
+				t.steps = slices.Insert(t.steps, index+1, timelineStep{kind: stepCharge, class: step.class, lotNumber: lotNumber, amount: released})
+			}
 		}
 	}
-	return false
 }
 
-// omitDeposit removes the deposit of record from history, and returns what its chargeback takes.
-// If history does not reach back to the deposit, that is a lower bound, and shortfall may be missing.
-func (s *Shard) omitDeposit(row *accountRow, history *billingHistory, record *depositRecord, reference Reference) (amount, shortfall int64) {
-	records, wasRecorded := s.listBillingRecords(history), record.flags&flagInBillingHistory != 0
-	before, own := history.replayRecords(records), findBillingRecord(records, reference)
+// omitDeposit removes the deposit of the chargeback step, and returns what that takes.
+// If the history does not reach back to the deposit, that is a lower bound, and shortfall may be missing.
+func (h *loadedHistory) omitDeposit(step *timelineStep) (amount, shortfall int64) {
+	before := h.replayRecords()
+	ownIndex := h.findRecord(step.fingerprint)
 	var unused, doubtful int64
-	// The caller inserts the next lot.
-	if lotNumber := s.lots.rowCount + 1; own != nil {
-		own.isChargedBack, own.fingerprint = 1, uint64(lotNumber)
+	if ownIndex >= 0 {
+		h.records[ownIndex].isChargedBack = 1
 	} else {
-		history.chargebackLotNumber = lotNumber
-		known := unrecordedDeposit{amount: record.credited, unusedLimit: record.credited}
-		if !wasRecorded {
-			known = s.deductEarlierLists(row, record, reference)
-		}
-		overlap := min(known.amount, history.droppedOverlap)
-		unused = min(known.amount-overlap, known.unusedLimit+known.unusedMargin, history.baseDeposits)
+		known := step.deposit
+		overlap := min(known.amount, h.droppedOverlap)
+		unused = min(known.amount-overlap, known.unusedLimit+known.unusedMargin, h.baseDeposits)
 		doubtful = max(0, unused-known.unusedLimit)
-		history.droppedOverlap, history.baseDeposits = history.droppedOverlap-overlap, history.baseDeposits-unused
-		amount, shortfall = known.amount-overlap-unused+known.released, known.shortfall+overlap
+		h.droppedOverlap, h.baseDeposits = h.droppedOverlap-overlap, h.baseDeposits-unused
+		amount, shortfall = known.amount-overlap-unused, known.shortfall+overlap
 	}
-	after := history.replayRecords(records)
+	after := h.replayRecords()
 	fall := before.computeFall(after)
-	if history.deposits, amount = after.deposits, amount+fall; own == nil && wasRecorded {
-		shortfall = record.credited - amount
-	} else if record.class == payword.Cash {
+	if h.deposits, amount = after.deposits, amount+fall; ownIndex < 0 && step.isRecorded {
+		shortfall = step.amount - amount
+	} else if step.class == payword.Cash {
 		// No list has the later deposits of cash, so unused is an upper bound, and what the records absorb of it may have been used.
 		shortfall += max(0, unused-fall)
 	} else {
@@ -113,7 +95,7 @@ func (s *Shard) deductEarlierLists(row *accountRow, record *depositRecord, refer
 	rest, released := s.deductCorrections(row, record, amount, assumed)
 	deducted := amount - rest
 	return unrecordedDeposit{
-		amount: amount - assumed - deducted - released, unusedLimit: unusedLimit, unusedMargin: unusedMargin, released: released, shortfall: min(assumed, deducted),
+		amount: amount - assumed - deducted - released, unusedLimit: unusedLimit, unusedMargin: unusedMargin, shortfall: min(assumed, deducted),
 	}
 }
 
@@ -127,84 +109,4 @@ func (s *Shard) computeUnusedMargin(row *accountRow, record *depositRecord) (mar
 		}
 	}
 	return margin
-}
-
-// lateUse has the arguments of recordLateUse.
-type lateUse struct {
-	lotRow *keyedRow[lot]
-	amount int64
-}
-
-// recordLateUse records that the chains which the correction of lotRow awaited have paid out amount
-// of it. If a chargeback has since removed the deposit that paid, that chargeback takes the amount.
-func (s *Shard) recordLateUse(row *accountRow, lotRow *keyedRow[lot], amount int64) {
-	history := s.findBillingHistory(row, lotRow.value.class)
-	if history == nil || findBillingRecord(s.listBillingRecords(history), lotRow.key) == nil {
-		return
-	}
-	s.updateBillingHistory(lotRow.value.accountIndex, lotRow.value.class)
-	records := s.listBillingRecords(history)
-	shares := history.divideLateUse(records, convertRecord(records, lotRow.key, amount))
-	if record := findBillingRecord(records, lotRow.key); record != nil {
-		record.convertToUse(amount)
-	}
-	history.deposits = history.replayRecords(records).deposits
-	for _, lotNumber := range slices.Sorted(maps.Keys(shares)) {
-		chargeback := s.lots.editRow(&s.versions, lotNumber-1)
-		chargeback.value.taken += shares[lotNumber]
-		s.takeCredit(row, shares[lotNumber], Event{Class: chargeback.value.class, Reference: chargeback.key, Operator: s.operators[chargeback.value.operatorIndex]})
-	}
-}
-
-// convertRecord returns a copy of records in which billingRecord.convertToUse has changed the one with reference, if any.
-func convertRecord(records []*billingRecord, reference Reference, amount int64) []*billingRecord {
-	converted := slices.Clone(records)
-	if index := slices.Index(records, findBillingRecord(records, reference)); index >= 0 {
-		converted[index] = new(*records[index])
-		converted[index].convertToUse(amount)
-	}
-	return converted
-}
-
-// divideLateUse returns, by lot number, what each chargeback would have taken more if its history had been converted.
-func (h *billingHistory) divideLateUse(records, converted []*billingRecord) map[uint32]int64 {
-	var lotNumbers []uint32
-	for _, record := range records {
-		if record.isChargedBack != 0 {
-			lotNumbers = append(lotNumbers, uint32(record.fingerprint))
-		}
-	}
-	slices.Sort(lotNumbers)
-	shares, total, divided := map[uint32]int64{}, h.replayRecords(records).computeFall(h.replayRecords(converted)), int64(0)
-	addShare := func(lotNumber uint32, lastLotNumber uint64) {
-		if fall := min(total, h.replayUpToChargeback(records, lastLotNumber).computeFall(h.replayUpToChargeback(converted, lastLotNumber))); fall > divided {
-			shares[lotNumber], divided = fall-divided, fall
-		}
-	}
-	if h.chargebackLotNumber != 0 {
-		addShare(h.chargebackLotNumber, 0)
-	}
-	for index := 0; index < len(lotNumbers) && divided < total; index++ {
-		addShare(lotNumbers[index], uint64(lotNumbers[index]))
-	}
-	return shares
-}
-
-// computeAwaitedUse returns the most that recordLateUse can still add to the lot at lotIndex.
-func (s *Shard) computeAwaitedUse(lotIndex uint32) int64 {
-	chargeback := &s.lots.readRow(lotIndex).value
-	row := s.accounts.readRow(chargeback.accountIndex)
-	stored := s.findBillingHistory(row, chargeback.class)
-	if stored == nil || chargeback.cause != causeChargeback {
-		return 0
-	}
-	history, records := *stored, s.listBillingRecords(stored)
-	history.use += history.deposits
-	converted := records
-	for _, lotRow := range s.listLots(s.editFunds(row), chargeback.class) {
-		if lotRow.value.cause != causeChargeback {
-			converted = convertRecord(converted, lotRow.key, lotRow.value.remaining)
-		}
-	}
-	return history.divideLateUse(records, converted)[lotIndex+1]
 }

@@ -153,7 +153,7 @@ func (s *Shard) depositCredit(deposit *op.Deposit, result *Result) protocol.Code
 	if deposit.Class == payword.Allowance {
 		// Escrow counts, or an allowance could be carried over inside open chains.
 		allowance = s.computeRetainedAllowance(row)
-		if s.version >= op.Version3 {
+		if s.version == op.Version3 {
 			// The refunds of a debtor repay its debt.
 			allowance = max(0, allowance-s.readDebt(&row.value))
 		}
@@ -168,13 +168,12 @@ func (s *Shard) depositCredit(deposit *op.Deposit, result *Result) protocol.Code
 	if deposit.Disputable && s.version >= op.Version4 {
 		record.flags |= flagInBillingHistory
 	}
-	kind := billingAddition
+	step := timelineStep{kind: stepDeposit, class: deposit.Class, amount: record.credited, fingerprint: computeFingerprint(deposit.Reference)}
 	if deposit.Class == payword.Allowance {
-		if kind = billingTopUp; followsDisputable && s.version == op.Version3 {
+		if step.kind, step.level, step.found = stepTopUp, deposit.Amount, allowance; followsDisputable && s.version == op.Version3 {
 			s.recordTopUp(row, deposit.Reference, deposit.Amount, allowance)
 		}
 	}
-	s.recordBillingOperation(accountIndex, deposit.Class, kind, deposit.Amount, deposit.Reference)
 	s.storeRecord(deposit, accountIndex, record)
 	*s.totals.Deposited.Of(deposit.Class) += record.credited
 	event := Event{Kind: EventDeposited, Class: deposit.Class, Amount: record.credited}
@@ -182,13 +181,16 @@ func (s *Shard) depositCredit(deposit *op.Deposit, result *Result) protocol.Code
 		event.Level = deposit.Amount
 	}
 	s.emitBilling(event, deposit)
-	s.addDeposit(accountIndex, deposit.Class, record.credited)
+	s.addDeposit(accountIndex, step)
 	result.Amount, result.Balance = record.credited, s.readBalance(&row.value)
 	return protocol.CodeOK
 }
 
 // computeRetainedAllowance returns the allowance with its escrow, less what lots are about to take.
 func (s *Shard) computeRetainedAllowance(row *accountRow) int64 {
+	if row.value.flags&flagHasTimeline != 0 {
+		return s.replayTimeline(row, s.timelines[row.key], nil).account.deposits.Allowance
+	}
 	allowance := row.value.available.Allowance + row.value.allowanceEscrow
 	if row.value.flags&flagHasLots != 0 {
 		allowance -= s.sumDueLots(s.editFunds(row), payword.Allowance)

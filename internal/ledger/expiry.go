@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"container/heap"
+	"slices"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/ledger/op"
@@ -40,38 +41,62 @@ func (s *Shard) depositExpiring(deposit *op.DepositExpiring, result *Result) pro
 	s.totals.Deposited.Promo += deposit.Amount
 	s.emitOperation(Event{Kind: EventDeposited, Class: payword.Promo, Amount: deposit.Amount}, deposit)
 	added := lot{remaining: deposit.Amount, expiresAt: deposit.ExpiresAt, accountIndex: accountIndex, class: payword.Promo, cause: causeExpiry}
-	heap.Push(&s.expiries, expiry{deposit.ExpiresAt, s.insertLot(deposit.Reference, added) - 1})
-	s.addDeposit(accountIndex, payword.Promo, deposit.Amount)
+	step := timelineStep{kind: stepGift, class: payword.Promo, amount: deposit.Amount, level: deposit.ExpiresAt}
+	if s.needsTimeline(s.accounts.editRow(&s.versions, accountIndex), &step) {
+		s.ensureTimeline(accountIndex)
+	}
+	step.lotNumber = s.insertLot(deposit.Reference, added)
+	heap.Push(&s.expiries, expiry{deposit.ExpiresAt, step.lotNumber - 1})
+	s.addDeposit(accountIndex, step)
 	return protocol.CodeOK
 }
 
 func (s *Shard) expirePromo(*op.ExpirePromo, *Result) protocol.Code {
 	for count := 0; count < maxExpiriesPerOperation && s.expiries.hasDue(s.entry.wallMillis/1000); count++ {
-		lot := &s.lots.editRow(&s.versions, heap.Pop(&s.expiries).(expiry).lotIndex).value
-		row := s.accounts.editRow(&s.versions, lot.accountIndex)
-		if lot.isDue = 1; lot.remaining > 0 {
-			s.prepareDueLot(row, payword.Promo, lot.expiresAt, true)
+		index := heap.Pop(&s.expiries).(expiry).lotIndex
+		expired := &s.lots.editRow(&s.versions, index).value
+		row := s.accounts.editRow(&s.versions, expired.accountIndex)
+		if expired.isDue = 1; s.version < op.Version4 || row.value.flags&flagHasTimeline == 0 && s.editFunds(row).promoEscrow == 0 {
+			s.collectLots(row, payword.Promo, 0)
+		} else if expired.remaining > 0 {
+			_, t := s.ensureTimeline(expired.accountIndex)
+			s.unlinkLots(&row.value, s.editFunds(row), func(listed *lot) bool { return listed == expired })
+			s.appendStep(t, timelineStep{kind: stepExpiry, class: payword.Promo, lotNumber: index + 1, amount: expired.remaining})
+			s.advanceTimeline(row, t, 0)
 		}
-		s.collectLots(row, payword.Promo, 0)
 	}
 	return protocol.CodeOK
 }
 
-func (s *Shard) isOverdue(lot *lot) bool {
-	return lot.cause == causeExpiry && lot.expiresAt <= s.entry.wallMillis/1000
-}
-
-// computeOverduePromo returns the available promo that an op.ExpirePromo would take from the account now.
-// The leader adds that operation only with a tick, and only if most members agree on the time.
-func (s *Shard) computeOverduePromo(row *accountRow) int64 {
-	funds := s.editFunds(row)
-	var overdue int64
-	for _, lotRow := range s.listLots(funds, payword.Promo) {
-		if lot := &lotRow.value; s.isOverdue(lot) {
-			overdue += lot.remaining
+// excludeOverduePromo makes the next chains of an account with flagHasLots spare the promo that an op.ExpirePromo
+// would take now, and returns its available part. The leader adds that operation only with a tick, and only if most members agree on the time.
+func (s *Shard) excludeOverduePromo(accountIndex uint32, row *accountRow) int64 {
+	var overdueUntil int64
+	for _, lotRow := range s.listLots(s.editFunds(row), payword.Promo) {
+		if expiresAt := lotRow.value.expiresAt; expiresAt <= s.entry.wallMillis/1000 {
+			overdueUntil = expiresAt
 		}
 	}
-	return min(max(0, overdue-s.readEarlierEscrow(row, funds, payword.Promo)), row.value.available.Promo)
+	if overdueUntil == 0 && (row.value.flags&flagHasTimeline == 0 || s.timelines[row.key].readOverdueUntil() == 0) {
+		return 0
+	}
+	_, t := s.ensureTimeline(accountIndex)
+	if t.readOverdueUntil() != overdueUntil {
+		s.appendStep(t, timelineStep{kind: stepOverdue, level: overdueUntil})
+	}
+	overdue := s.replayTimeline(row, t, Classes[:]).account.sumOverdueGifts()
+	s.advanceTimeline(row, t, 0)
+	return min(overdue, row.value.available.Promo)
+}
+
+// readOverdueUntil returns the last value of replayedAccount.overdueUntil.
+func (t *timeline) readOverdueUntil() int64 {
+	for index := range slices.Backward(t.steps) {
+		if t.steps[index].kind == stepOverdue {
+			return t.steps[index].level
+		}
+	}
+	return t.base.overdueUntil
 }
 
 // HasDuePromo reports whether an op.ExpirePromo at the time now would have an effect.

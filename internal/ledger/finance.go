@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"math"
-
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
@@ -38,10 +36,9 @@ func (s *Shard) adjustDeposits(adjust *op.Adjust, result *Result) protocol.Code 
 	}
 	record.credited, result.Amount = adjust.Amount, adjust.Amount
 	s.storeRecord(adjust, accountIndex, record)
-	s.recordBillingOperation(accountIndex, adjust.Class, billingAddition, adjust.Amount, adjust.Reference)
 	*s.totals.AdjustedUp.Of(adjust.Class) += adjust.Amount
 	s.emitOperation(Event{Kind: EventAdjusted, Class: adjust.Class, Amount: adjust.Amount}, adjust)
-	s.addDeposit(accountIndex, adjust.Class, adjust.Amount)
+	s.addDeposit(accountIndex, timelineStep{kind: stepDeposit, class: adjust.Class, amount: adjust.Amount})
 	return protocol.CodeOK
 }
 
@@ -69,34 +66,48 @@ func (s *Shard) reclaimDeposits(operation op.Referenced, record depositRecord, c
 			return protocol.CodeOverflow
 		}
 		s.storeRecord(operation, accountIndex, record)
-		funds, row := s.ensureFunds(accountIndex), s.accounts.editRow(&s.versions, accountIndex)
-		amount := computeAmount(funds.getDeposits(&row.value, record.class) - s.sumDueLots(funds, record.class))
-		if record.class == payword.Promo {
-			s.reduceExpiringLots(funds, amount, func(lot *lot) bool { return lot.isDue == 0 })
-		}
-		deposits := funds.getDeposits(&row.value, record.class)
-		mayWait := min(amount, deposits-s.sumDueLots(funds, record.class)) > max(0, deposits-funds.getEscrow(&row.value, record.class))
-		s.prepareDueLot(row, record.class, math.MaxInt64, mayWait || record.class == payword.Promo)
-		if cause == causeLowering {
-			s.recordBillingOperation(accountIndex, record.class, billingLowering, record.requested, reference)
-		} else if history := s.updateBillingHistory(accountIndex, record.class); history != nil {
-			s.appendBillingRecord(history, billingAddition, -min(amount, history.deposits), reference)
-		}
-		added := lot{remaining: amount, accountIndex: accountIndex, class: record.class, cause: cause, isDue: 1}
-		number := s.insertLot(reference, added)
-		if s.collectLots(row, record.class, number); s.version == op.Version3 {
-			s.recordCorrection(number - 1)
+		added := lot{accountIndex: accountIndex, class: record.class, cause: cause, isDue: 1}
+		if s.version >= op.Version4 {
+			s.appendCorrection(reference, added, record.requested, computeAmount)
+		} else {
+			s.insertCorrection(reference, added, computeAmount)
 		}
 	}
 	s.reportLot(reference, result)
 	return protocol.CodeOK
 }
 
+// appendCorrection adds a correction to the timeline of its account. level is that of a lowering.
+func (s *Shard) appendCorrection(reference Reference, added lot, level int64, computeAmount func(deposits int64) int64) {
+	row, t := s.ensureTimeline(added.accountIndex)
+	step := timelineStep{kind: stepAdjustment, class: added.class, isRecorded: s.needsBillingHistory(&row.value, added.class)}
+	if added.cause == causeLowering {
+		step.kind, step.level, step.found = stepLowering, level, s.computeRetainedAllowance(row)
+	}
+	added.remaining = computeAmount(step.found)
+	step.amount, step.lotNumber = added.remaining, s.storeLot(reference, added)
+	s.appendStep(t, step)
+	s.advanceTimeline(row, t, step.lotNumber)
+}
+
+// insertCorrection is appendCorrection before op.Version4.
+func (s *Shard) insertCorrection(reference Reference, added lot, computeAmount func(deposits int64) int64) {
+	funds, row := s.ensureFunds(added.accountIndex), s.accounts.editRow(&s.versions, added.accountIndex)
+	added.remaining = computeAmount(funds.getDeposits(&row.value, added.class) - s.sumDueLots(funds, added.class))
+	if added.class == payword.Promo {
+		s.reduceExpiringLots(funds, added.remaining, false)
+	}
+	number := s.insertLot(reference, added)
+	if s.collectLots(row, added.class, number); s.version == op.Version3 {
+		s.recordCorrection(number - 1)
+	}
+}
+
 // reportLot sets the Amount and the Record of result from the lot under reference, if there is one.
 func (s *Shard) reportLot(reference Reference, result *Result) {
 	if index, found := s.lots.findRow((*[16]byte)(&reference)); found {
 		lot := &s.lots.readRow(index).value
-		result.Amount, result.Record = lot.taken, codec.Append(nil, &op.Reclaim{Pending: lot.remaining + s.computeAwaitedUse(index), Shortfall: lot.shortfall})
+		result.Amount, result.Record = lot.taken, codec.Append(nil, &op.Reclaim{Pending: lot.remaining, Shortfall: lot.shortfall})
 	}
 }
 
@@ -117,13 +128,11 @@ func (s *Shard) payInvoice(invoice *op.PayInvoice, result *Result) protocol.Code
 		return protocol.CodeFrozen
 	}
 	if account.available.Cash > 0 {
-		funds := s.ensureFunds(accountIndex)
-		earnings := funds.getHoldings(account, payword.Cash) - funds.cashDeposits
-		if later := s.findLaterFunds(row, payword.Cash); later != nil {
-			// These earnings may yet have to pay for later.use.
-			earnings -= min(earnings, later.use, s.sumDueLots(funds, payword.Cash))
-		}
+		earnings := s.computeUnusedEarnings(accountIndex, row)
 		record.credited = min(invoice.Amount, account.available.Cash, earnings)
+	}
+	if account.flags&flagHasTimeline != 0 {
+		s.editTimeline(row).getLastSegment().earned.Cash -= record.credited
 	}
 	// An invoice that receives nothing is recorded too, or a delayed copy could take later earnings.
 	s.storeRecord(invoice, accountIndex, record)
@@ -132,4 +141,14 @@ func (s *Shard) payInvoice(invoice *op.PayInvoice, result *Result) protocol.Code
 	s.emitBilling(Event{Kind: EventInvoicePaid, Class: payword.Cash, Amount: record.credited}, invoice)
 	result.Amount = record.credited
 	return protocol.CodeOK
+}
+
+// computeUnusedEarnings returns the earned cash that an invoice may take, as far as cash is available.
+func (s *Shard) computeUnusedEarnings(accountIndex uint32, row *accountRow) int64 {
+	funds := s.ensureFunds(accountIndex)
+	if row.value.flags&flagHasTimeline == 0 {
+		return funds.getHoldings(&row.value, payword.Cash) - funds.cashDeposits
+	}
+	t := s.timelines[row.key]
+	return max(0, min(row.value.available.Cash-t.reserved.Cash, s.replayTimeline(row, t, Classes[:]).account.earnings.Cash-t.margin))
 }

@@ -14,6 +14,7 @@ import (
 // in this order: expiring lots by expiry, other deposits, and lots that a
 // correction is waiting for. Its escrow is the beginning of that order, so a lot
 // is taken as far as it lies beyond the escrow. See journal/deposits-and-earnings.md.
+// From op.Version4, only lots that are not due are listed here, and a timeline has the others.
 
 // funds is keyed by account ID. An account gets it when it first holds both earnings
 // and deposits of cash or promo, or promo in escrow, or a lot. All allowance is
@@ -125,14 +126,48 @@ func (s *Shard) createEscrowFunds() {
 	}
 }
 
-// addDeposit credits amount as a deposit.
-func (s *Shard) addDeposit(accountIndex uint32, class payword.Class, amount int64) {
-	row := s.accounts.editRow(&s.versions, accountIndex)
-	if s.version >= op.Version2 && class != payword.Allowance && (row.value.earned > 0 || row.value.flags&flagHasFunds != 0) {
-		s.ensureFunds(accountIndex).addDeposits(class, amount)
+// addDeposit credits the deposit of step, which is a stepDeposit, a stepTopUp or a stepGift.
+func (s *Shard) addDeposit(accountIndex uint32, step timelineStep) {
+	row, class := s.accounts.editRow(&s.versions, accountIndex), step.class
+	if step.isRecorded = s.needsBillingHistory(&row.value, class); s.needsTimeline(row, &step) {
+		_, t := s.ensureTimeline(accountIndex)
+		s.appendStep(t, step)
+		s.addCredit(row, class, step.amount)
+		s.advanceTimeline(row, t, 0)
+		return
 	}
-	s.addCredit(row, class, amount)
+	if step.isRecorded {
+		deposits := row.value.available.Allowance + row.value.allowanceEscrow
+		if class == payword.Cash {
+			deposits = s.ensureFunds(accountIndex).cashDeposits
+		}
+		history := s.loadBillingHistory(row, class, deposits)
+		step.day = s.computeDay()
+		history.recordStep(&step, deposits, step.amount)
+		s.storeBillingHistory(row, class, history)
+	}
+	if s.version >= op.Version2 && class != payword.Allowance && (row.value.earned > 0 || row.value.flags&flagHasFunds != 0) {
+		s.ensureFunds(accountIndex).addDeposits(class, step.amount)
+	}
+	s.addCredit(row, class, step.amount)
 	s.collectLots(row, class, 0)
+}
+
+// needsTimeline reports whether the account has a timeline, or it can matter that its open chains precede the deposit of step.
+func (s *Shard) needsTimeline(row *accountRow, step *timelineStep) bool {
+	account := &row.value
+	if account.flags&flagHasTimeline != 0 {
+		return true
+	}
+	// A top-up counts the escrow towards its level, so those tokens follow it.
+	if s.version < op.Version4 || account.escrow == 0 || step.kind == stepTopUp || step.kind == stepDeposit && account.earned == 0 && !step.isRecorded {
+		return false
+	}
+	funds := new(funds)
+	if account.flags&flagHasFunds != 0 {
+		funds = s.editFunds(row)
+	}
+	return funds.getEscrow(account, step.class) > 0
 }
 
 // prepareFirstEarning creates the funds of an account that has never earned, while
@@ -154,46 +189,26 @@ func (a *account) tracksClass(class payword.Class) bool {
 // It spares those that a correction is waiting for, which are in escrow.
 func (s *Shard) debitAvailable(row *accountRow, class payword.Class, amount int64) {
 	*row.value.available.Of(class) -= amount
-	if row.value.tracksClass(class) {
-		s.useUnclaimedDeposits(row, class, amount)
+	if row.value.flags&flagHasTimeline != 0 {
+		*s.editTimeline(row).getLastSegment().used.Of(class) += amount
+	} else if row.value.tracksClass(class) {
+		funds := s.editFunds(row)
+		funds.addDeposits(class, -min(amount, max(0, funds.getDeposits(&row.value, class)-s.sumDueLots(funds, class))))
 	}
 }
 
-// useUnclaimedDeposits lowers the deposits of class by up to amount, except for those of lots that are due.
-func (s *Shard) useUnclaimedDeposits(row *accountRow, class payword.Class, amount int64) {
-	funds := s.editFunds(row)
-	dueSum := s.sumDueLots(funds, class)
-	for _, lotRow := range s.listLots(funds, class) {
-		if lot := &lotRow.value; s.version >= op.Version4 && lot.isDue == 0 && s.isOverdue(lot) {
-			dueSum += lot.remaining
-		}
-	}
-	used := min(amount, max(0, funds.getDeposits(&row.value, class)-dueSum))
-	if dueSum == 0 {
-		funds.addDeposits(class, -used)
-		return
-	}
-	// Deposits outside escrow have paid for good. For the rest, other credit has stood in for the escrow.
-	outsideEscrow := max(0, funds.getDeposits(&row.value, class)-s.readEarlierEscrow(row, funds, class))
-	funds.addDeposits(class, -used)
-	s.recordLaterUse(row, class, max(0, used-outsideEscrow))
-}
-
-// recordSettlement updates the funds for a chain of which tokens worth consumed were redeemed. It returns the refund that waiting corrections may take.
-func (s *Shard) recordSettlement(row *accountRow, record *escrowRecord, consumed int64) int64 {
+// recordSettlement updates the funds for a chain of which tokens worth consumed were redeemed.
+func (s *Shard) recordSettlement(row *accountRow, record *escrowRecord, consumed int64) {
 	funds := s.editFunds(row)
 	if record.class == payword.Promo {
 		funds.promoEscrow -= record.value()
 	}
-	refund, isLater := s.chargeSettledChain(row, funds, record, consumed)
-	if record.class == payword.Promo {
-		if s.version >= op.Version4 && !isLater {
-			// Tokens that become a correction's shortfall have not also used an expiring deposit.
-			consumed -= min(consumed, max(0, s.sumAwaitedAmounts(funds, record.class)-refund-s.readEarlierEscrow(row, funds, record.class)))
-		}
-		s.reduceExpiringLots(funds, consumed, func(lot *lot) bool { return !isLater || lot.isDue == 0 && !s.isOverdue(lot) })
+	if row.value.flags&flagHasTimeline != 0 {
+		return
 	}
-	return refund
+	if funds.addDeposits(record.class, -consumed); record.class == payword.Promo {
+		s.reduceExpiringLots(funds, consumed, true)
+	}
 }
 
 // listLots yields the account's lots of class for writing, in order, with their numbers.
@@ -216,10 +231,10 @@ func (s *Shard) sumDueLots(funds *funds, class payword.Class) (sum int64) {
 	return sum
 }
 
-// reduceExpiringLots removes up to amount from the expiring lots that includes selects, earliest first.
-func (s *Shard) reduceExpiringLots(funds *funds, amount int64, includes func(*lot) bool) {
+// reduceExpiringLots removes up to amount from the expiring lots, earliest first.
+func (s *Shard) reduceExpiringLots(funds *funds, amount int64, includesDue bool) {
 	for _, row := range s.listLots(funds, payword.Promo) {
-		if lot := &row.value; lot.cause == causeExpiry && includes(lot) {
+		if lot := &row.value; lot.cause == causeExpiry && (includesDue || lot.isDue == 0) {
 			part := min(amount, lot.remaining)
 			lot.remaining, amount = lot.remaining-part, amount-part
 		}
@@ -236,10 +251,17 @@ func (s *Shard) insertLot(reference Reference, added lot) uint32 {
 		}
 		link = &next.next
 	}
-	added.next, added.operatorIndex = *link, s.internOperator()
-	index := s.lots.insertRow(&s.versions, (*[16]byte)(&reference))
-	s.lots.editRow(&s.versions, index).value, *link = added, index+1
+	added.next = *link
+	*link = s.storeLot(reference, added)
 	s.accounts.editRow(&s.versions, added.accountIndex).value.flags |= flagHasLots
+	return *link
+}
+
+// storeLot is insertLot for a lot that its account's funds do not list.
+func (s *Shard) storeLot(reference Reference, added lot) uint32 {
+	added.operatorIndex = s.internOperator()
+	index := s.lots.insertRow(&s.versions, (*[16]byte)(&reference))
+	s.lots.editRow(&s.versions, index).value = added
 	return index + 1
 }
 
@@ -255,56 +277,36 @@ func (s *Shard) internOperator() uint32 {
 // takes what it can of the lots that are due. The lot with newNumber, unless that
 // is 0, belongs to the current operation.
 func (s *Shard) collectLots(row *accountRow, class payword.Class, newNumber uint32) {
-	s.collectLotsWithRefund(row, class, newNumber, 0)
-}
-
-// collectLotsWithRefund is collectLots after an earlier chain has refunded refund. From op.Version4, a waiting
-// correction takes only that, and so no later deposit. It returns what the corrections have left of refund.
-func (s *Shard) collectLotsWithRefund(row *accountRow, class payword.Class, newNumber uint32, refund int64) int64 {
 	account := &row.value
 	if !account.tracksClass(class) {
-		return refund
+		return
 	}
 	funds := s.editFunds(row)
 	funds.addDeposits(class, min(0, funds.getHoldings(account, class)-funds.getDeposits(account, class)))
 	// expiringSum and dueSum are the remainders of the preceding expiring lots and corrections.
 	var expiringSum, dueSum int64
-	var lateUses []lateUse
-	// unawaitedEscrow is the earlier escrow that no preceding correction awaits.
-	unawaitedEscrow := s.readEarlierEscrow(row, funds, class)
 	for number, lotRow := range s.listLots(funds, class) {
 		lot := &lotRow.value
-		deposits, start := funds.getDeposits(account, class), max(expiringSum, s.readEarlierEscrow(row, funds, class))
+		deposits, start := funds.getDeposits(account, class), max(expiringSum, funds.getEscrow(account, class))
 		var amount, shortfall int64
 		if lot.cause == causeExpiry {
-			amount = int64(lot.isDue) * min(max(0, expiringSum+lot.remaining-start), *account.available.Of(class))
+			amount = int64(lot.isDue) * max(0, expiringSum+lot.remaining-start)
 			expiringSum += lot.remaining - amount
 		} else {
 			unclaimed := deposits - expiringSum - dueSum
 			if class == payword.Cash && s.version >= op.Version3 {
-				unclaimed = max(0, unclaimed-s.readChargedBack(row, class))
+				// A debtor's deposits are in escrow, and a chargeback has already charged them.
+				unclaimed = max(0, unclaimed-s.readDebt(account))
 			}
 			shortfall = max(0, lot.remaining-unclaimed)
-			amount = max(0, min(lot.remaining-shortfall, deposits-start, *account.available.Of(class)))
-			if s.version >= op.Version4 && lot.cause != causeChargeback && number != newNumber {
-				amount = min(amount, refund)
-				shortfall = max(shortfall, lot.remaining-amount-unawaitedEscrow)
-				refund, unawaitedEscrow = refund-amount, unawaitedEscrow-(lot.remaining-shortfall-amount)
-			}
+			amount = max(0, min(lot.remaining-shortfall, deposits-start))
 			dueSum += lot.remaining - shortfall - amount
 		}
 		*account.available.Of(class) -= amount
 		funds.addDeposits(class, -amount)
-		if s.recordLotDebit(row, lotRow, amount, shortfall, number == newNumber); shortfall > 0 && lot.cause != causeChargeback && number != newNumber {
-			lateUses = append(lateUses, lateUse{lotRow, shortfall})
-		}
-	}
-	// The billing history measures the deposits less all lots, so those must be final.
-	for _, use := range lateUses {
-		s.recordLateUse(row, use.lotRow, use.amount)
+		s.recordLotDebit(row, lotRow, amount, shortfall, number == newNumber)
 	}
 	s.unlinkEmptyLots(account, funds)
-	return refund
 }
 
 // recordLotDebit records that amount was taken from a lot, and that shortfall never will be.
@@ -347,8 +349,12 @@ func (s *Shard) recordLotDebit(account *accountRow, row *keyedRow[lot], amount, 
 }
 
 func (s *Shard) unlinkEmptyLots(account *account, funds *funds) {
+	s.unlinkLots(account, funds, func(lot *lot) bool { return lot.remaining == 0 })
+}
+
+func (s *Shard) unlinkLots(account *account, funds *funds, includes func(*lot) bool) {
 	for link := &funds.firstLot; *link != 0; {
-		if next := &s.lots.editRow(&s.versions, *link-1).value; next.remaining == 0 {
+		if next := &s.lots.editRow(&s.versions, *link-1).value; includes(next) {
 			*link, next.next = next.next, 0
 		} else {
 			link = &next.next

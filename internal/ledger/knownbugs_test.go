@@ -55,24 +55,6 @@ func TestEscrowForACrashedPayeeReturnsWithinAnHour(t *testing.T) {
 	testutil.ExpectBug(t, "K12", violation)
 }
 
-func TestCorrectionTakesADepositThatRepaidDebtForEscrowedEarnings(t *testing.T) {
-	a := newOracleAccount(newOracleFixture(t), 100)
-	for _, step := range []billingStep{{"deposit", payword.Cash, 100}, {"use", payword.Cash, 100}, {"deposit", payword.Cash, 50}} {
-		a.sendStep(step)
-	}
-	terms := a.escrowAmount(150, 1)
-	for _, step := range []billingStep{{"adjust", payword.Cash, -50}, {"chargeback", payword.Cash, 0}, {"deposit", payword.Cash, 100}} {
-		a.sendStep(step)
-	}
-	a.redeemChain(terms, 0, true)
-	a.sendStep(billingStep{"adjust", payword.Cash, -100})
-	var violation error
-	if total, expected := computeTotal(a.getBalance(a.account)), computeTotal(a.computeBalance()); total != expected {
-		violation = fmt.Errorf("the total is %d, and would be %d without the refunded chain", total, expected)
-	}
-	testutil.ExpectBug(t, "K58", violation)
-}
-
 // Both orders leave version 3 in the same state, and their chargebacks should take different amounts.
 func TestChargebackOfADepositFromVersion3IsExactInBothOrders(t *testing.T) {
 	deposit, use := billingStep{"deposit", payword.Cash, 100}, billingStep{"use", payword.Cash, 100}
@@ -111,43 +93,6 @@ func compareTotal(a *oracleAccount, expected int64) error {
 	return nil
 }
 
-func TestCorrectionTakesNoRefundOfEarningsAfterALaterDeposit(t *testing.T) {
-	a := newOracleAccount(newOracleFixture(t), 100)
-	a.fundAccount(a.account, payword.Cash, 100)
-	terms := a.escrowAmount(100, 2)
-	a.adjustDeposits(payword.Cash, -100)
-	a.fundAccount(a.account, payword.Cash, 500)
-	a.redeemChain(terms, 1, true)
-	testutil.ExpectBug(t, "K185", compareTotal(a, 600))
-}
-
-func TestFirstOfTwoWaitingCorrectionsTakesNoRefundOfALaterChain(t *testing.T) {
-	a := newOracleAccount(newOracleFixture(t), 0)
-	a.fundAccount(a.account, payword.Cash, 100)
-	used := a.escrowAmount(100, 1)
-	a.adjustDeposits(payword.Cash, -100)
-	a.fundAccount(a.account, payword.Cash, 500)
-	refunded := a.escrowAmount(500, 1)
-	a.adjustDeposits(payword.Cash, -400)
-	a.redeemChain(refunded, 0, true)
-	a.redeemChain(used, 1, true)
-	testutil.ExpectBug(t, "K185", compareTotal(a, 100))
-}
-
-func TestSecondExpiryLetsNoExpiredPromoPayForALaterChain(t *testing.T) {
-	a := newOracleAccount(newOracleFixture(t), 0)
-	a.fundAccount(a.account, payword.Promo, 10_000)
-	var chains []payword.Terms
-	for _, amount := range []int64{400, 1} {
-		a.applyOperation(&op.DepositExpiring{Account: a.account, Reference: a.makeReference(), Amount: amount, ExpiresAt: a.now.Unix() + 2})
-		chains, a.now = append(chains, a.escrowAmount(400, 1)), a.now.Add(2*time.Second)
-		a.expirePromo()
-	}
-	a.redeemChain(chains[1], 1, true)
-	a.redeemChain(chains[0], 0, true)
-	testutil.ExpectBug(t, "K214", compareTotal(a, 9601))
-}
-
 func TestChargebackTakesNothingThatVersion3CorrectedInDebt(t *testing.T) {
 	f := newFixture(t, 1)
 	f.applyBatch(0, func(b *Batch) { b.Append(&op.Upgrade{Version: op.Version3}) })
@@ -160,44 +105,4 @@ func TestChargebackTakesNothingThatVersion3CorrectedInDebt(t *testing.T) {
 	f.upgradeShards()
 	a.applyOperation(second)
 	testutil.ExpectBug(t, "K215", compareTotal(a, 0))
-}
-
-func TestChargebackOfAllowanceExchangesNoLaterTopUpForCashInEscrow(t *testing.T) {
-	a := newOracleAccount(newOracleFixture(t), 0)
-	chargeback := a.depositDisputable(payword.Allowance, 100)
-	a.sendStep(billingStep{"use", payword.Allowance, 100})
-	a.fundAccount(a.account, payword.Cash, 100)
-	terms := a.escrowAmount(100, 1)
-	a.applyOperation(chargeback)
-	a.fundAccount(a.account, payword.Allowance, 100)
-	a.redeemChain(terms, 0, true)
-	var violation error
-	if balance := a.getBalance(a.account); balance != (protocol.Balance{Allowance: 100}) {
-		violation = fmt.Errorf("balance is %+v, expected an allowance of 100", balance)
-	}
-	testutil.ExpectBug(t, "K144", violation)
-}
-
-func TestChargebackOfACorrectedDepositLeavesNoDebtWithOpenChains(t *testing.T) {
-	a := newOracleAccount(newOracleFixture(t), 0)
-	a.fundAccount(a.account, payword.Cash, 100)
-	chargeback := a.depositDisputable(payword.Cash, 100)
-	terms := a.escrowAmount(100, 1)
-	a.redeemChain(terms, 1, false)
-	a.adjustDeposits(payword.Cash, -100)
-	a.applyOperation(chargeback)
-	a.redeemChain(terms, 1, true)
-	testutil.ExpectBug(t, "K222", compareTotal(a, 0))
-}
-
-func TestTokensFromBeforeAGiftDoNotUseIt(t *testing.T) {
-	a := newOracleAccount(newOracleFixture(t), 0)
-	a.fundAccount(a.account, payword.Promo, 100)
-	terms := a.escrowAmount(100, 1)
-	a.redeemChain(terms, 1, false)
-	a.applyOperation(&op.DepositExpiring{Account: a.account, Reference: a.makeReference(), Amount: 100, ExpiresAt: a.now.Unix() + 2})
-	a.redeemChain(terms, 1, true)
-	a.now = a.now.Add(2 * time.Second)
-	a.expirePromo()
-	testutil.ExpectBug(t, "K223", compareTotal(a, 0))
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -39,9 +40,7 @@ func TestWaitingCorrectionTakesNoLaterDeposit(t *testing.T) {
 						a.redeemChain(later, 1, true)
 					}
 					expectEqual(t, "balance", a.getBalance(a.account), expected)
-					if funds := a.shards[0].findLaterFunds(&accountRow{key: a.account}, class); funds != nil {
-						expectEqual(t, "tagged escrow", funds.escrow, 0)
-					}
+					expectEqual(t, "timeline count", len(a.shards[0].timelines), 0)
 				})
 			}
 		}
@@ -118,4 +117,132 @@ func TestGiftAfterAWaitingCorrectionStillExpires(t *testing.T) {
 	a.now = a.now.Add(time.Second)
 	a.expirePromo()
 	expectEqual(t, "promo after the expiry", a.getBalance(a.account).Promo, 0)
+}
+
+func TestCorrectionTakesADepositThatRepaidDebtForEscrowedEarnings(t *testing.T) {
+	a := newOracleAccount(newOracleFixture(t), 100)
+	for _, step := range []billingStep{{"deposit", payword.Cash, 100}, {"use", payword.Cash, 100}, {"deposit", payword.Cash, 50}} {
+		a.sendStep(step)
+	}
+	terms := a.escrowAmount(150, 1)
+	for _, step := range []billingStep{{"adjust", payword.Cash, -50}, {"chargeback", payword.Cash, 0}, {"deposit", payword.Cash, 100}} {
+		a.sendStep(step)
+	}
+	a.redeemChain(terms, 0, true)
+	a.sendStep(billingStep{"adjust", payword.Cash, -100})
+	expectEqual(t, "total", computeTotal(a.getBalance(a.account)), computeTotal(a.computeBalance()))
+}
+
+func TestCorrectionTakesNoRefundOfEarningsAfterALaterDeposit(t *testing.T) {
+	a := newOracleAccount(newOracleFixture(t), 100)
+	a.fundAccount(a.account, payword.Cash, 100)
+	terms := a.escrowAmount(100, 2)
+	a.adjustDeposits(payword.Cash, -100)
+	a.fundAccount(a.account, payword.Cash, 500)
+	a.redeemChain(terms, 1, true)
+	testutil.RequireNoError(t, compareTotal(a, 600))
+}
+
+func TestFirstOfTwoWaitingCorrectionsTakesNoRefundOfALaterChain(t *testing.T) {
+	a := newOracleAccount(newOracleFixture(t), 0)
+	a.fundAccount(a.account, payword.Cash, 100)
+	used := a.escrowAmount(100, 1)
+	a.adjustDeposits(payword.Cash, -100)
+	a.fundAccount(a.account, payword.Cash, 500)
+	refunded := a.escrowAmount(500, 1)
+	a.adjustDeposits(payword.Cash, -400)
+	a.redeemChain(refunded, 0, true)
+	a.redeemChain(used, 1, true)
+	testutil.RequireNoError(t, compareTotal(a, 100))
+}
+
+func TestSecondExpiryLetsNoExpiredPromoPayForALaterChain(t *testing.T) {
+	a := newOracleAccount(newOracleFixture(t), 0)
+	a.fundAccount(a.account, payword.Promo, 10_000)
+	var chains []payword.Terms
+	for _, amount := range []int64{400, 1} {
+		a.applyOperation(&op.DepositExpiring{Account: a.account, Reference: a.makeReference(), Amount: amount, ExpiresAt: a.now.Unix() + 2})
+		chains, a.now = append(chains, a.escrowAmount(400, 1)), a.now.Add(2*time.Second)
+		a.expirePromo()
+	}
+	a.redeemChain(chains[1], 1, true)
+	a.redeemChain(chains[0], 0, true)
+	testutil.RequireNoError(t, compareTotal(a, 9601))
+}
+
+func TestChargebackOfAllowanceExchangesNoLaterTopUpForCashInEscrow(t *testing.T) {
+	a := newOracleAccount(newOracleFixture(t), 0)
+	chargeback := a.depositDisputable(payword.Allowance, 100)
+	a.sendStep(billingStep{"use", payword.Allowance, 100})
+	a.fundAccount(a.account, payword.Cash, 100)
+	terms := a.escrowAmount(100, 1)
+	a.applyOperation(chargeback)
+	a.fundAccount(a.account, payword.Allowance, 100)
+	a.redeemChain(terms, 0, true)
+	expectEqual(t, "balance", a.getBalance(a.account), protocol.Balance{Allowance: 100})
+}
+
+func TestChargebackOfACorrectedDepositLeavesNoDebtWithOpenChains(t *testing.T) {
+	a := newOracleAccount(newOracleFixture(t), 0)
+	a.fundAccount(a.account, payword.Cash, 100)
+	chargeback := a.depositDisputable(payword.Cash, 100)
+	terms := a.escrowAmount(100, 1)
+	a.redeemChain(terms, 1, false)
+	a.adjustDeposits(payword.Cash, -100)
+	a.applyOperation(chargeback)
+	a.redeemChain(terms, 1, true)
+	testutil.RequireNoError(t, compareTotal(a, 0))
+}
+
+func TestTokensFromBeforeAGiftDoNotUseIt(t *testing.T) {
+	a := newOracleAccount(newOracleFixture(t), 0)
+	a.fundAccount(a.account, payword.Promo, 100)
+	terms := a.escrowAmount(100, 1)
+	a.redeemChain(terms, 1, false)
+	a.applyOperation(&op.DepositExpiring{Account: a.account, Reference: a.makeReference(), Amount: 100, ExpiresAt: a.now.Unix() + 2})
+	a.redeemChain(terms, 1, true)
+	a.now = a.now.Add(2 * time.Second)
+	a.expirePromo()
+	testutil.RequireNoError(t, compareTotal(a, 0))
+}
+
+// The steps beyond the limit make the first ones final, in the account's favour.
+func TestTimelineStaysWithinItsLimit(t *testing.T) {
+	a := newOracleAccount(newOracleFixture(t), 0)
+	chargeback := a.depositDisputable(payword.Allowance, 100)
+	allowanceChain := a.escrowAmount(100, 1)
+	a.fundAccount(a.account, payword.Promo, 100)
+	promoChain := a.escrowAmount(100, 1)
+	correction := &op.Adjust{Account: a.account, Reference: a.makeReference(), Class: payword.Promo, Amount: -100}
+	a.expectReclaim(correction, 0, op.Reclaim{Pending: 100})
+	a.expectReclaim(chargeback, 0, op.Reclaim{Pending: 100})
+	for range 2 * maxTimelineLength {
+		a.fundAccount(a.account, payword.Cash, 1)
+	}
+	expectEqual(t, "step count", len(a.shards[0].timelines[a.account].steps), maxTimelineLength+1)
+	restoreShard(t, a.shards[0], encodeSnapshot(t, a.shards[0].Snapshot()))
+	a.expectReclaim(correction, 0, op.Reclaim{Shortfall: 100})
+	a.expectReclaim(chargeback, 0, op.Reclaim{Pending: 100})
+	a.redeemChain(promoChain, 0, true)
+	a.redeemChain(allowanceChain, 0, true)
+	a.expectReclaim(chargeback, 100, op.Reclaim{})
+	expectEqual(t, "balance", a.getBalance(a.account), protocol.Balance{Promo: 100, Cash: 2 * maxTimelineLength})
+	expectEqual(t, "timeline count", len(a.shards[0].timelines), 0)
+	a.expectBalanced()
+}
+
+func TestCashThatACorrectionOrAChargebackWillTakeCannotBeSpent(t *testing.T) {
+	for tokenCount, expected := range []op.Reclaim{{}, {Shortfall: 100}} {
+		a := newOracleAccount(newOracleFixture(t), 0)
+		chargeback, terms := a.depositDisputable(payword.Allowance, 100), a.escrowAmount(100, 1)
+		a.fundAccount(a.account, payword.Cash, 100)
+		a.applyOperation(chargeback)
+		correction := &op.Adjust{Account: a.account, Reference: a.makeReference(), Class: payword.Cash, Amount: -100}
+		a.expectReclaim(correction, 0, op.Reclaim{Pending: 100})
+		expectEqual(t, "code of a spend", a.spendCash(protocol.PurposeQuality, 100).Code, protocol.CodeInsufficientFunds)
+		expectEqual(t, "code of an open", a.applyOpen(a.buildOpen(payee, 1)).Grants[0].Code, protocol.CodeEscrowLimit)
+		a.redeemChain(terms, uint16(tokenCount), true)
+		a.expectReclaim(correction, expected.Shortfall-100, expected)
+		expectEqual(t, "balance", a.getBalance(a.account), protocol.Balance{})
+	}
 }

@@ -1,11 +1,11 @@
 package ledger
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -15,8 +15,8 @@ import (
 type financeModel struct {
 	// holdings has the available credit plus the escrow of each account.
 	holdings map[payword.AccountID]*ClassAmounts
-	// earnings has a lower bound of the part of holdings that was earned.
-	earnings map[payword.AccountID]*ClassAmounts
+	// movements lists the changes of holdings.
+	movements map[payword.AccountID]*movementList
 	// expiring maps the reference of each expiring deposit to its operation. Amount is what may still expire.
 	expiring map[Reference]*op.DepositExpiring
 	// reclaims lists the corrections and chargebacks, whose amounts are final only without escrow.
@@ -31,25 +31,16 @@ type financeModel struct {
 	exchanged map[*modelAccount]int64
 	// hasVersion3Chargeback has the accounts to which exchanged applies.
 	hasVersion3Chargeback map[*modelAccount]bool
-	// isLaterChain has the chains that were opened while a correction or an expiry waited for escrow, and so may spend earnings first.
-	isLaterChain map[payword.ChainID]bool
-	openChains   map[payword.ChainID]Event
-	openReclaims map[payword.AccountID][]*modelReclaim
-	// laterPromoChains has the open later chains of promo, until a further reclaim of their account is due.
-	laterPromoChains map[payword.ChainID]Event
-	// expiredAt is the Unix time of the last op.ExpirePromo.
-	expiredAt int64
 }
 
 func (s *simulation) startFinanceModel() {
 	s.finance = financeModel{
-		holdings: map[payword.AccountID]*ClassAmounts{}, earnings: map[payword.AccountID]*ClassAmounts{}, expiring: map[Reference]*op.DepositExpiring{},
-		isLaterChain: map[payword.ChainID]bool{}, isCash: map[Reference]bool{}, precedesVersion4: map[Reference]bool{},
+		holdings: map[payword.AccountID]*ClassAmounts{}, movements: map[payword.AccountID]*movementList{}, expiring: map[Reference]*op.DepositExpiring{},
+		isCash: map[Reference]bool{}, precedesVersion4: map[Reference]bool{},
 		earlierTopUps: map[payword.AccountID][]Reference{}, exchanged: map[*modelAccount]int64{}, hasVersion3Chargeback: map[*modelAccount]bool{},
-		openChains: map[payword.ChainID]Event{}, openReclaims: map[payword.AccountID][]*modelReclaim{}, laterPromoChains: map[payword.ChainID]Event{},
 	}
 	for id := range s.accounts {
-		s.finance.holdings[id], s.finance.earnings[id] = new(ClassAmounts), new(ClassAmounts)
+		s.finance.holdings[id], s.finance.movements[id] = new(ClassAmounts), newMovementList()
 	}
 	for _, shard := range s.shards {
 		shard.SetObservers(func(event *Event) { s.observeEvent(shard.id, event) }, s.checkEvent)
@@ -77,52 +68,21 @@ func (s *simulation) checkEvent(event *Event) {
 	if event.Kind == EventEarned {
 		class = class.Earned()
 	}
-	holdings, earnings := s.finance.holdings[event.Account].Of(class), s.finance.earnings[event.Account].Of(class)
 	var change protocol.Balance
 	event.ApplyTo(&change)
 	amount := change.Allowance + change.Promo + change.Cash + change.Escrow
-	*holdings += amount
+	*s.finance.holdings[event.Account].Of(class) += amount
 	if class == payword.Allowance && (event.Kind == EventDebtRepaid || event.Kind == EventChargedBack && s.finance.isCash[event.Reference]) {
 		s.finance.exchanged[s.accounts[event.Account]] += min(event.Amount, s.finance.holdings[event.Account].Cash)
 	}
-	switch event.Kind {
-	case EventEarned:
-		*earnings += amount
-	case EventEscrowed:
-		s.finance.openChains[event.Chain] = *event
-		s.finance.isLaterChain[event.Chain] = s.shards[s.findShard(event.Account)].version >= op.Version4 && s.hasWaitingReclaim(event.Account, class)
-		if s.finance.isLaterChain[event.Chain] && class == payword.Promo {
-			s.finance.laterPromoChains[event.Chain] = *event
-		}
-	case EventSettled:
-		if delete(s.finance.openChains, event.Chain); s.finance.isLaterChain[event.Chain] {
-			*earnings = max(0, *earnings-event.Amount, min(*earnings, *holdings-s.computeReservedDeposits(event.Account, class)))
-		}
-		if _, isLater := s.finance.laterPromoChains[event.Chain]; isLater {
-			delete(s.finance.laterPromoChains, event.Chain)
-			s.useExpiringDeposits(event.Account, event.Amount, s.now.Unix())
-		} else if class == payword.Promo {
-			s.useExpiringDeposits(event.Account, max(0, event.Amount-s.computePromoShortfall(event)), 0)
-		}
-		*earnings = min(*earnings, *holdings)
-	case EventPromoExpired:
+	if event.Kind == EventPromoExpired {
 		deposit := s.finance.expiring[event.Reference]
 		if deposit.Amount += amount; deposit.Amount < 0 || deposit.ExpiresAt > s.now.Unix() {
 			s.t.Errorf("%+v exceeds its deposit, or precedes the expiry at %d", *event, deposit.ExpiresAt)
 		}
 		s.accounts[event.Account].promo += amount
-		s.lowerReclaim(event, -amount)
-	case EventAdjusted:
-		s.lowerReclaim(event, -amount)
-	case EventShortfall:
-		s.lowerReclaim(event, event.Amount)
-	case EventAllowanceLowered:
-	default:
-		*earnings = max(0, *earnings+min(amount, 0))
 	}
-	if *holdings < *earnings {
-		s.t.Errorf("%+v leaves %d, but %d of the account's %v is earnings", *event, *holdings, *earnings, class)
-	}
+	s.finance.movements[event.Account].addEvent(event, class, amount, s.shards[s.findShard(event.Account)].version >= op.Version4)
 }
 
 func (s *simulation) drawAmount() int64 { return 1 + s.random.Int64N(300_000) }
@@ -170,13 +130,7 @@ func (s *simulation) sendReclaim(reclaim op.Operation) (isAccepted bool) {
 func (s *simulation) stepAdjust() {
 	adjust := &op.Adjust{Account: s.drawDevice().account, Reference: s.makeReference(), Amount: -s.drawAmount(), Class: Classes[s.random.IntN(3)]}
 	if s.random.IntN(3) > 0 {
-		s.addReclaim(adjust.Account, modelReclaim{reference: adjust.Reference, class: adjust.Class, remaining: -adjust.Amount})
-		if !s.sendReclaim(adjust) {
-			s.lowerReclaim(&Event{Account: adjust.Account, Reference: adjust.Reference}, -adjust.Amount)
-		} else if adjust.Class == payword.Promo {
-			s.useExpiringDeposits(adjust.Account, -adjust.Amount, s.finance.expiredAt)
-			s.resetLaterPromoChains(adjust.Account, math.MaxInt64)
-		}
+		s.sendReclaim(adjust)
 		return
 	}
 	adjust.Amount = 1 + s.drawAmount()/10
@@ -195,20 +149,14 @@ func (s *simulation) stepDepositExpiring() {
 	s.finance.expiring[deposit.Reference] = new(deposit)
 	amount := s.sendWrite(&deposit).Amount
 	s.accounts[deposit.Account].promo += amount
-	s.addReclaim(deposit.Account, modelReclaim{deposit.Reference, payword.Promo, amount, deposit.ExpiresAt})
+	if amount > 0 {
+		s.finance.movements[deposit.Account].addGift(&deposit)
+	}
 }
 
 func (s *simulation) stepExpirePromo() {
 	s.now = s.now.Add(time.Second)
-	for account, reclaims := range s.finance.openReclaims {
-		for _, reclaim := range reclaims {
-			if reclaim.remaining > 0 && reclaim.expiresAt > s.finance.expiredAt && reclaim.expiresAt <= s.now.Unix() {
-				s.resetLaterPromoChains(account, reclaim.expiresAt)
-			}
-		}
-	}
 	s.expirePromo()
-	s.finance.expiredAt = s.now.Unix()
 }
 
 func (s *simulation) stepPayInvoice() {
@@ -247,7 +195,8 @@ func (s *simulation) finishReclaims() {
 			reclaimed[model] += result.Amount
 		}
 	}
-	for _, model := range s.accounts {
+	for id, model := range s.accounts {
+		testutil.RequireNoError(s.t, s.finance.movements[id].checkEarnings())
 		amount, maximum := reclaimed[model], model.disputable+model.adjustedUp
 		if s.finance.hasVersion3Chargeback[model] {
 			maximum += s.finance.exchanged[model]

@@ -72,7 +72,7 @@ func (s *simulation) sendSpend(d *device, operation op.Operation, spend protocol
 		expected = protocol.CodeFrozen
 	case balance.Debt > 0:
 		expected = protocol.CodeInDebt
-	case spend.Amount > balance.Cash:
+	case spend.Amount > balance.Cash-s.checkReservedCash(d.account):
 		expected = protocol.CodeInsufficientFunds
 	case spend.Purpose == protocol.PurposeQuality:
 		model.qualityExpiresAt = max(model.qualityExpiresAt, s.now.Unix()) + spend.Amount*3600/int64(s.tariff.QualityPrice)
@@ -86,6 +86,22 @@ func (s *simulation) sendSpend(d *device, operation op.Operation, spend protocol
 	}
 	result := s.sendInSession(d, func() Result { return s.applyOperation(operation) })
 	expectEqual(s.t, "code of "+operation.Definition().Name, result.Code, expected)
+}
+
+// checkReservedCash returns the cash that account cannot spend, all of which its corrections must report as pending.
+func (s *simulation) checkReservedCash(account payword.AccountID) int64 {
+	reserved, pending := s.readReserved(account).Cash, int64(0)
+	for _, operation := range s.finance.reclaims {
+		if adjust, isAdjust := operation.(*op.Adjust); reserved > 0 && isAdjust && adjust.Account == account && adjust.Class == payword.Cash {
+			var reclaim op.Reclaim
+			expectEqual(s.t, "error of the record", codec.Decode(s.applyRequest(op.Request{Operation: adjust}).Record, &reclaim), nil)
+			pending += reclaim.Pending
+		}
+	}
+	if reserved > pending {
+		s.t.Errorf("%d of the cash is reserved, but corrections have only %d pending", reserved, pending)
+	}
+	return reserved
 }
 
 func (s *simulation) stepSetBillAmount() {

@@ -22,8 +22,6 @@ const (
 	toleratedChainCount = 3
 	payeeBucketCount    = 16
 	maxPayeeCounter     = 15
-	// escrowTagShift is the position of the tag in escrowRecord.payeeBucket.
-	escrowTagShift = 5
 	// selfPayeeBucket marks a chain whose payee is its payer. Every version refuses it.
 	selfPayeeBucket = math.MaxUint8
 )
@@ -35,7 +33,7 @@ type escrowRecord struct {
 	length     uint16
 	class      payword.Class
 	// payeeBucket is the payer's counter that includes the chain, or
-	// payeeBucketCount if that counter was full. Its upper bits hold the tag of laterEscrow.
+	// payeeBucketCount if that counter was full.
 	payeeBucket uint8
 }
 
@@ -43,7 +41,7 @@ func (r *escrowRecord) value() int64 { return int64(r.length) * int64(r.price) }
 
 // computeCounterUnit returns 0 for a chain that no counter includes, since the shift is then by 64.
 func (r *escrowRecord) computeCounterUnit() uint64 {
-	return 1 << (4 * (r.payeeBucket % (1 << escrowTagShift)))
+	return 1 << (4 * r.payeeBucket)
 }
 
 func init() { registerHandler((*Shard).openChains) }
@@ -147,17 +145,15 @@ func (s *Shard) escrowChain(session *session, row *accountRow, request *op.Chain
 		return protocol.CodeOverflow
 	}
 	record := escrowRecord{payerIndex: session.accountIndex, price: session.price}
-	var overdue int64
-	if payer.flags&flagHasLots != 0 && s.version >= op.Version4 {
-		overdue = s.computeOverduePromo(row)
+	available := payer.available
+	if payer.flags&(flagHasLots|flagHasTimeline) != 0 && s.version >= op.Version4 {
+		available = s.computeUsable(record.payerIndex, row)
 	}
-	payer.available.Promo -= overdue
-	payer.grantChain(&record, request, useCash)
+	payer.grantChain(&record, request, &available, useCash)
 	// The payee sees the length, from which it could otherwise compute the payer's balance.
 	if record.length > 0 && record.length < request.Length && s.version >= op.Version4 {
 		record.length = 1 << (bits.Len16(record.length) - 1)
 	}
-	payer.available.Promo += overdue
 	if record.length == 0 {
 		if payer.escrow > 0 {
 			return protocol.CodeEscrowLimit
@@ -167,8 +163,8 @@ func (s *Shard) escrowChain(session *session, row *accountRow, request *op.Chain
 	if record.class == payword.Promo && s.version >= op.Version2 {
 		s.ensureFunds(record.payerIndex).promoEscrow += record.value()
 	}
-	if payer.flags&flagHasLots != 0 {
-		s.tagLaterChain(row, &record)
+	if payer.flags&flagHasTimeline != 0 {
+		s.recordOpenedChain(row, s.identifyIssued(request.PayeeShard, issued, issued.next), &record)
 	}
 	*payer.available.Of(record.class) -= record.value()
 	payer.addEscrow(&record)
@@ -188,20 +184,30 @@ func (s *Shard) escrowChain(session *session, row *accountRow, request *op.Chain
 	return protocol.CodeOK
 }
 
+// computeUsable returns the available credit that a new chain of the account may hold.
+func (s *Shard) computeUsable(accountIndex uint32, row *accountRow) ClassAmounts {
+	var overdue int64
+	if row.value.flags&flagHasLots != 0 {
+		overdue = s.excludeOverduePromo(accountIndex, row)
+	}
+	available, reserved := row.value.available, s.readReserved(row)
+	return ClassAmounts{Allowance: available.Allowance - reserved.Allowance, Promo: available.Promo - overdue, Cash: available.Cash - reserved.Cash}
+}
+
 // grantChain completes record, which has its price, as the longest chain that the escrow
 // limits allow, in the first class that funds a token. Its length stays 0 if no class does.
-func (a *account) grantChain(record *escrowRecord, request *op.Chain, useCash bool) {
+func (a *account) grantChain(record *escrowRecord, request *op.Chain, available *ClassAmounts, useCash bool) {
 	unsettledCount := a.payeeCounters >> (4 * request.PayeeBucket) & maxPayeeCounter
 	if record.payeeBucket = request.PayeeBucket; unsettledCount == maxPayeeCounter {
 		record.payeeBucket = payeeBucketCount
 	}
-	price, usable := int64(record.price), a.available.Sum()
+	price, usable := int64(record.price), available.Sum()
 	if !useCash {
-		usable -= a.available.Cash
+		usable -= available.Cash
 	}
 	share := usable >> (chainShareShift + max(unsettledCount, toleratedChainCount) - toleratedChainCount)
 	for _, class := range &Classes {
-		if funds := *a.available.Of(class); funds >= price && (useCash || class != payword.Cash) {
+		if funds := *available.Of(class); funds >= price && (useCash || class != payword.Cash) {
 			record.class, record.length = class, request.Length
 			if limit := min(funds, max(share, minChainLength*price)); limit < record.value() {
 				record.length = uint16(limit / price)
@@ -251,20 +257,14 @@ func (s *Shard) settleChain(payeeShard uint16, issued *issuedChains, sequence ui
 			Chain: s.identifyIssued(payeeShard, issued, sequence),
 		})
 	}
-	var awaitedRefund int64
-	if row.value.tracksClass(record.class) || record.payeeBucket>>escrowTagShift != 0 {
-		awaitedRefund = s.recordSettlement(row, &record, consumed)
+	if row.value.tracksClass(record.class) {
+		s.recordSettlement(row, &record, consumed)
 	}
-	if row.value.flags&flagInDebt != 0 && s.version >= op.Version4 {
-		// The lots that wait for this refund have it before the debt.
-		available := row.value.available.Of(record.class)
-		before := *available
-		*available += refund
-		awaitedRefund = s.collectLotsWithRefund(row, record.class, 0, awaitedRefund)
-		refund, *available = max(0, *available-before), min(*available, before)
+	if s.addCredit(row, record.class, refund); row.value.flags&flagHasTimeline != 0 {
+		s.recordSettledChain(row, s.identifyIssued(payeeShard, issued, sequence), &record, consumed)
+	} else {
+		s.collectLots(row, record.class, 0)
 	}
-	s.addCredit(row, record.class, refund)
-	s.collectLotsWithRefund(row, record.class, 0, awaitedRefund)
 }
 
 func (s *state) identifyIssued(payeeShard uint16, issued *issuedChains, sequence uint64) payword.ChainID {

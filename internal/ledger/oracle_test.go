@@ -6,7 +6,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -116,10 +115,18 @@ func newOracleAccount(f *fixture, earnings int64) *oracleAccount {
 	return a
 }
 
+func (f *fixture) readReserved(account payword.AccountID) ClassAmounts {
+	if t := f.shards[f.findShard(account)].timelines[account]; t != nil {
+		return t.reserved
+	}
+	return ClassAmounts{}
+}
+
 // computeUsable returns what a chain of class can hold. A chain takes allowance first.
 func (a *oracleAccount) computeUsable(class payword.Class) int64 {
 	balance := a.getBalance(a.account)
-	if class == payword.Cash && balance.Allowance > 0 {
+	reserved := a.readReserved(a.account)
+	if balance.Allowance, balance.Cash = balance.Allowance-reserved.Allowance, balance.Cash-reserved.Cash; balance.Debt > 0 || class == payword.Cash && balance.Allowance > 0 {
 		return 0
 	}
 	return *selectClass(&balance, class)
@@ -159,20 +166,6 @@ func (a *oracleAccount) requireStep(step billingStep) {
 	if balance.Earned = 0; taken != expected || balance != a.computeBalance() {
 		a.t.Fatalf("%v took %d and left %+v, expected %d and %+v", a.steps, taken, balance, expected, a.computeBalance())
 	}
-}
-
-// hasPendingAdjustment repeats the negative adjustments, which reads their outcomes.
-func (a *oracleAccount) hasPendingAdjustment() bool {
-	for index, step := range a.steps {
-		if step.name == "adjust" && step.amount < 0 {
-			var reclaim op.Reclaim
-			result := a.applyOperation(&op.Adjust{Account: a.account, Reference: a.references[index], Amount: step.amount, Class: step.class})
-			if expectEqual(a.t, "error of the record", codec.Decode(result.Record, &reclaim), nil); reclaim.Pending > 0 {
-				return true
-			}
-		}
-	}
-	return false
 }
 
 // listChargebacks returns a step for each deposit in steps that has none.
@@ -266,9 +259,6 @@ func TestRefundedChainsChangeNoOutcomeOfTheOracle(t *testing.T) {
 		class := disputableClasses[random.IntN(2)]
 		var chains []payword.Terms
 		var trace []string
-		// While a correction waits, a chargeback records debt for earnings in escrow. See TestCorrectionTakesADepositThatRepaidDebtForEscrowedEarnings.
-		// If the account uses that excess, the oracle records debt, and has that much less of later deposits for corrections to take.
-		mayExceed, unfundedUse := false, int64(0)
 		for range 3 + random.IntN(20) {
 			if usable := account.computeUsable(class); usable > 0 && random.IntN(2) == 0 {
 				chains = append(chains, account.escrowAmount(usable-random.Int64N(2)*random.Int64N(usable), 1))
@@ -277,19 +267,13 @@ func TestRefundedChainsChangeNoOutcomeOfTheOracle(t *testing.T) {
 				account.redeemChain(chains[0], 0, true)
 				chains, trace = chains[1:], append(trace, "refund")
 			}
-			step := account.drawStep(random, class)
-			followsWaitingCorrection := step.name == "chargeback" && class == payword.Cash && account.initialEarnings > 0 && account.hasPendingAdjustment()
-			debt := account.debt
-			if account.sendStep(step); mayExceed && step.name == "use" {
-				unfundedUse += account.debt - debt
-			}
-			mayExceed = mayExceed || followsWaitingCorrection && account.getBalance(account.account).Debt > account.debt
+			account.sendStep(account.drawStep(random, class))
 			trace = append(trace, fmt.Sprint(account.steps[len(account.steps)-1], account.getBalance(account.account)))
 		}
 		for _, terms := range chains {
 			account.redeemChain(terms, 0, true)
 		}
-		if total, expected := computeTotal(account.getBalance(account.account)), computeTotal(account.computeBalance()); total < expected-unfundedUse || total > expected && !mayExceed {
+		if total, expected := computeTotal(account.getBalance(account.account)), computeTotal(account.computeBalance()); total != expected {
 			t.Fatalf("%q with earnings of %d left %d, expected %d", trace, account.initialEarnings, total, expected)
 		}
 	})

@@ -127,6 +127,6 @@ func (s *Shard) reduceSettlement(event *Event, tokenCount uint16) (refund int64)
 	activity := s.addActivity(payerIndex)
 	activity.Paid, activity.Refunded = -refund, refund
 	s.emitEvent(s.chainObserver, Event{Kind: EventSettled, Account: event.Account, Class: event.Class, Amount: -refund, Refund: refund, Chain: event.Chain})
-	s.addCredit(payer, event.Class, refund)
+	s.addEarnings(payer, event.Class, refund)
 	return refund
 }

@@ -128,11 +128,12 @@ type state struct {
 	// appliedWrites and refusedWrites are empty before op.Version4.
 	appliedWrites recentTable[appliedGroup]
 	refusedWrites recentTable[refusal]
-	// So are billingHistories, billingRecords and laterEscrows. freeBillingRecordNumber starts the list of unused records.
+	// So are billingHistories, billingRecords and timelines. freeBillingRecordNumber starts the list of unused records.
 	billingHistories        keyedTable[billingHistory]
 	billingRecords          table[billingRecord]
 	freeBillingRecordNumber uint32
-	laterEscrows            keyedTable[laterEscrow]
+	// timelines is keyed by account ID. A snapshot shares its elements.
+	timelines map[[16]byte]*timeline
 	// earlierAccountCount is the number of accounts at the upgrade to op.Version4.
 	earlierAccountCount uint32
 	// operators holds the operators that lots refer to. It is append-only.

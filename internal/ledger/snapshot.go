@@ -3,6 +3,7 @@ package ledger
 import (
 	"io"
 	"iter"
+	"maps"
 	"sync"
 	"time"
 
@@ -39,7 +40,7 @@ func (s *Shard) Snapshot() *Snapshot {
 	snapshot.appliedWrites.referenceTable, snapshot.refusedWrites.referenceTable = s.appliedWrites.cloneRows(), s.refusedWrites.cloneRows()
 	snapshot.topUpLists, snapshot.assumedAllowances = keyedTable[topUpList]{table: s.topUpLists.clone()}, keyedTable[int64]{table: s.assumedAllowances.clone()}
 	snapshot.billingHistories, snapshot.billingRecords = keyedTable[billingHistory]{table: s.billingHistories.clone()}, s.billingRecords.clone()
-	snapshot.laterEscrows, snapshot.endedSessions.referenceTable = keyedTable[laterEscrow]{table: s.laterEscrows.clone()}, s.endedSessions.cloneRows()
+	snapshot.timelines, snapshot.endedSessions.referenceTable = maps.Clone(s.timelines), s.endedSessions.cloneRows()
 	snapshot.counterparts = make([]counterpart, len(s.counterparts))
 	for index := range s.counterparts {
 		snapshot.counterparts[index] = s.counterparts[index].clone()

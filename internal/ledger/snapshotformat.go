@@ -76,6 +76,7 @@ func (s *state) Transcode(c *codec.Codec) {
 		c.Int64((*int64)(&s.endedSessions.rotatedAt))
 		s.transcodeFirstNumbers(c)
 		c.Uint32(&s.earlierAccountCount)
+		s.transcodeTimelines(c)
 		c.Uint32(&s.freeBillingRecordNumber)
 	}
 }
@@ -136,7 +137,7 @@ func (s *state) listSections() []section {
 	}
 	if s.version >= op.Version4 {
 		sections = append(sections, &s.appliedWrites.current.table, &s.appliedWrites.previous.table, &s.refusedWrites.current.table, &s.refusedWrites.previous.table,
-			&s.billingHistories.table, &s.billingRecords, &s.laterEscrows.table, &s.endedSessions.current.table, &s.endedSessions.previous.table)
+			&s.billingHistories.table, &s.billingRecords, &s.endedSessions.current.table, &s.endedSessions.previous.table)
 	}
 	for counterpartIndex := range s.counterparts {
 		counterpart := &s.counterparts[counterpartIndex]
@@ -303,7 +304,6 @@ func readState(input io.Reader) (*state, error) {
 	s.appliedWrites.rebuildIndex()
 	s.refusedWrites.rebuildIndex()
 	s.billingHistories.rebuildIndex()
-	s.laterEscrows.rebuildIndex()
 	s.endedSessions.rebuildIndex()
 	s.topUpLists.rebuildIndex()
 	s.assumedAllowances.rebuildIndex()

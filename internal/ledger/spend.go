@@ -77,7 +77,7 @@ func (s *Shard) debitCash(row *accountRow, purpose protocol.Purpose, amount int6
 	if code := account.checkStanding(); code != protocol.CodeOK {
 		return 0, code
 	}
-	if amount > account.available.Cash {
+	if amount > account.available.Cash-s.readReserved(row).Cash {
 		return 0, protocol.CodeInsufficientFunds
 	}
 	extension := s.ensureExtension(account)

@@ -61,11 +61,11 @@ var plantedBugs = []struct {
 	}, []string{"kill"}},
 	{planted.Bug{
 		Name: "invoice takes deposits", File: "ledger/finance.go",
-		Original: "account.available.Cash, earnings)", Replacement: "account.available.Cash, earnings+funds.cashDeposits)",
+		Original: "account.available.Cash, earnings)", Replacement: "account.available.Cash, max(earnings, invoice.Amount))",
 	}, []string{"kill"}},
 	{planted.Bug{
 		Name: "correction takes half", File: "ledger/finance.go",
-		Original: "lot{remaining: amount,", Replacement: "lot{remaining: amount / 2,",
+		Original: "added.remaining = computeAmount(step.found)", Replacement: "added.remaining = computeAmount(step.found) / 2",
 	}, []string{"kill"}},
 	{planted.Bug{
 		Name: "unknown outcome is reported as refused", File: "replica/core/leadership.go",

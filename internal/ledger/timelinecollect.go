@@ -1,0 +1,224 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// collection brings an account as near to its timeline as is right whatever its open chains refund. It never has to give credit back.
+type collection struct {
+	*Shard
+	row *accountRow
+	t   *timeline
+	// used and refunded are the replays in which all open chains are redeemed in full, or not at all.
+	used, refunded *timelineReplay
+	// newLotNumber is that of the current operation, or 0.
+	newLotNumber uint32
+	// surplus is the available credit that a chargeback or the debt may take.
+	surplus ClassAmounts
+	// ranges is indexed like the steps.
+	ranges []amountRange
+}
+
+// amountRange bounds the final amount of a step.
+type amountRange struct{ least, most int64 }
+
+// chargeableClasses are the classes that repay debt, in that order.
+var chargeableClasses = [...]payword.Class{payword.Cash, payword.Allowance}
+
+// collectSteps updates the account, its lots, t.reserved and t.hasCharge.
+func (s *Shard) collectSteps(row *accountRow, t *timeline, newLotNumber uint32) {
+	c := collection{Shard: s, row: row, t: t, newLotNumber: newLotNumber, refunded: s.replayTimeline(row, t, nil)}
+	if c.used = c.refunded; row.value.escrow > 0 {
+		c.used = s.replayTimeline(row, t, Classes[:])
+	}
+	c.computeRanges()
+	for index := range t.steps {
+		if t.steps[index].isCorrection() {
+			c.collectCorrection(index)
+		}
+	}
+	if t.hasCharge {
+		c.collectCharges()
+	}
+}
+
+// computeRanges sets c.ranges and t.margin. If the amounts of the chargebacks are fixed, more tokens never leave more deposits or
+// earnings, so the two replays bound each correction. Otherwise, the bounds widen by what those amounts can differ from the replays'.
+func (c *collection) computeRanges() {
+	c.ranges, c.t.margin = make([]amountRange, len(c.t.steps)), 0
+	var escrow, upperMargin int64
+	// canAbsorb is indexed by class, and set after a step whose effect a chargeback can change.
+	var canAbsorb [payword.Cash + 1]bool
+	followsChargeback := false
+	for index := range c.t.steps {
+		step, used, refunded := &c.t.steps[index], c.used.outcomes[index], c.refunded.outcomes[index]
+		escrow += step.escrow.Allowance + step.escrow.Cash
+		least, most := min(used.taken, refunded.taken), max(used.taken, refunded.taken)
+		switch fall := refunded.netBefore - used.netBefore; {
+		case step.isCorrection() && step.class != payword.Promo:
+			least, most = min(least, used.depositsBefore-c.t.margin), max(most, min(refunded.depositsBefore+upperMargin, step.amount))
+		case step.kind != stepChargeback || !canAbsorb[step.class] || used.isFinal && refunded.isFinal:
+		case followsChargeback:
+			// The tokens also decide which later deposit has paid for the earlier chargeback.
+			least, most = min(least, most-escrow), max(most, min(least+escrow, step.level))
+		default:
+			// The amount is not monotonic in the tokens. It is the difference of two net balances, though, each of which falls with them, and by at most their value.
+			least = min(least, max(used.taken-(escrow-fall), refunded.taken-fall))
+			most = max(most, min(refunded.taken+(escrow-fall), used.taken+fall, step.level))
+		}
+		least = max(0, least)
+		c.ranges[index], canAbsorb[step.class] = amountRange{least, most}, canAbsorb[step.class] || step.isCorrection() || step.isLevel()
+		if step.kind == stepChargeback {
+			c.t.margin, upperMargin, followsChargeback = c.t.margin+most-used.taken, upperMargin+refunded.taken-least, escrow > 0
+		}
+	}
+}
+
+func (c *collection) collectCorrection(index int) {
+	step := &c.t.steps[index]
+	lotRow, available := c.lots.editRow(&c.versions, step.lotNumber-1), c.row.value.available.Of(step.class)
+	step.amount = max(step.taken, c.ranges[index].most)
+	amount := max(0, min(c.ranges[index].least-step.taken, *available))
+	*available, step.taken = *available-amount, step.taken+amount
+	pending := step.amount - step.taken
+	if !slices.ContainsFunc(c.t.steps[:index+1], func(earlier timelineStep) bool { return earlier.escrow != ClassAmounts{} }) {
+		pending = 0
+	}
+	if step.kind == stepExpiry {
+		// The used part of a gift is no shortfall.
+		lotRow.value.remaining = amount + pending
+	}
+	c.recordLotDebit(c.row, lotRow, amount, lotRow.value.remaining-amount-pending, step.lotNumber == c.newLotNumber)
+}
+
+func (c *collection) collectCharges() {
+	t, account, isOwed := c.t, &c.row.value, c.used.account.debt > 0
+	for _, class := range chargeableClasses {
+		// A class keeps the most of what is available now if its own chains refund nothing, and those of the other class all.
+		best := c.used
+		if account.escrow > 0 {
+			best = c.replayTimeline(c.row, t, []payword.Class{class})
+		}
+		awaited, uncertain := c.computeClaims(class, best)
+		available := *account.available.Of(class)
+		excess := max(0, available-best.account.getHoldings(class))
+		*c.surplus.Of(class), *t.reserved.Of(class) = max(0, excess-awaited-uncertain), min(awaited, excess+t.margin, available)
+		*c.surplus.Of(class) -= c.repayDebt(class, min(*c.surplus.Of(class), c.readDebt(account)-c.refunded.account.debt))
+		isOwed = isOwed || excess > 0
+	}
+	c.collectChargebacks()
+	// Credit waits beside a debt only for a correction, or if the other class may have to repay it.
+	funds := c.editFunds(c.row)
+	for index, class := range chargeableClasses {
+		if funds.getHoldings(account, chargeableClasses[1-index]) == 0 {
+			c.repayDebt(class, min(*account.available.Of(class)-*t.reserved.Of(class), c.readDebt(account)))
+		}
+	}
+	isOwed = isOwed || len(t.arrears) > 0 || slices.ContainsFunc(t.steps, func(step timelineStep) bool { return step.isCharge() })
+	if t.hasCharge = c.readDebt(account) > 0 || account.escrow > 0 && isOwed; !t.hasCharge {
+		t.followsCharge, t.reserved = false, ClassAmounts{}
+	}
+}
+
+// repayDebt repays amount from class, if it is positive, and returns what it has repaid.
+func (c *collection) repayDebt(class payword.Class, amount int64) int64 {
+	if amount > 0 {
+		*c.row.value.available.Of(class) -= amount
+		c.recordRepayment(c.row, class, amount)
+	}
+	return max(0, amount)
+}
+
+// computeClaims returns what is pending of the corrections of class that follow a chargeback, for which refunds may
+// not suffice. uncertain is the credit that chargebacks take in best, but may not take in the end.
+func (c *collection) computeClaims(class payword.Class, best *timelineReplay) (awaited, uncertain int64) {
+	followsCharge := c.t.followsCharge
+	for index := range c.t.steps {
+		if step := &c.t.steps[index]; step.isCharge() {
+			uncertain, followsCharge = uncertain+max(0, best.outcomes[index].taken-c.ranges[index].least), true
+		} else if followsCharge && step.isCorrection() && step.class == class {
+			awaited += step.amount - step.taken
+		}
+	}
+	return awaited, max(0, uncertain-best.account.debt)
+}
+
+// collectChargebacks takes the arrears, and the least that each chargeback of the timeline can come to.
+func (c *collection) collectChargebacks() {
+	pending := map[uint32]int64{}
+	for index := range c.t.arrears {
+		arrear := &c.t.arrears[index]
+		arrear.amount -= c.collectChargeback(arrear.lotNumber, arrear.amount)
+		pending[arrear.lotNumber] += arrear.amount
+	}
+	c.t.arrears = slices.DeleteFunc(c.t.arrears, func(arrear arrear) bool { return arrear.amount == 0 })
+	for index := range c.t.steps {
+		if step := &c.t.steps[index]; step.isCharge() && step.lotNumber != 0 {
+			step.taken += c.collectChargeback(step.lotNumber, c.ranges[index].least-step.taken)
+			pending[step.lotNumber] += max(0, c.ranges[index].most-step.taken)
+			c.reportChargeback(index)
+		}
+	}
+	for lotNumber, amount := range pending {
+		c.lots.editRow(&c.versions, lotNumber-1).value.remaining = amount
+	}
+}
+
+func (s *Shard) buildLotEvent(row *accountRow, lotNumber uint32, amount int64, note []byte) Event {
+	lotRow := s.lots.readRow(lotNumber - 1)
+	return Event{Account: row.key, Class: lotRow.value.class, Amount: amount, Reference: lotRow.key, Operator: s.operators[lotRow.value.operatorIndex], Note: note}
+}
+
+// selectNote returns the note for an event of the lot with lotNumber.
+func (c *collection) selectNote(lotNumber uint32) []byte {
+	if lotNumber != c.newLotNumber {
+		return nil
+	}
+	return c.text
+}
+
+// recordShortfall reports amount as what the chargeback with lotNumber may have missed.
+func (s *Shard) recordShortfall(row *accountRow, lotNumber uint32, amount int64, note []byte) {
+	s.lots.editRow(&s.versions, lotNumber-1).value.shortfall += amount
+	s.totals.Shortfall += amount
+	event := s.buildLotEvent(row, lotNumber, amount, note)
+	event.Kind = EventShortfall
+	s.emitAccountEvent(event)
+}
+
+// collectChargeback takes up to amount for the lot with lotNumber, from the surplus and as certain debt. It returns what it took.
+func (c *collection) collectChargeback(lotNumber uint32, amount int64) (taken int64) {
+	lot := &c.lots.editRow(&c.versions, lotNumber-1).value
+	for _, class := range [...]payword.Class{lot.class, payword.Cash, payword.Allowance} {
+		if part := min(amount-taken, *c.surplus.Of(class)); part > 0 {
+			*c.surplus.Of(class), taken = *c.surplus.Of(class)-part, taken+part
+			*c.row.value.available.Of(class) -= part
+			c.recordChargedBack(class, c.buildLotEvent(c.row, lotNumber, part, c.selectNote(lotNumber)))
+		}
+	}
+	if debt := min(amount-taken, c.refunded.account.debt-c.readDebt(&c.row.value)); debt > 0 {
+		c.incurDebt(c.row, c.buildLotEvent(c.row, lotNumber, debt, c.selectNote(lotNumber)))
+		taken += debt
+	}
+	lot.taken += taken
+	return taken
+}
+
+// reportChargeback emits the first event of a chargeback that has taken nothing, and any rise of its shortfall.
+func (c *collection) reportChargeback(index int) {
+	step := &c.t.steps[index]
+	if step.kind != stepChargeback {
+		return
+	}
+	lot := &c.lots.readRow(step.lotNumber - 1).value
+	if step.lotNumber == c.newLotNumber && lot.taken == 0 {
+		event := c.buildLotEvent(c.row, step.lotNumber, 0, c.text)
+		event.Kind = EventChargedBack
+		c.emitAccountEvent(event)
+	}
+	if shortfall := min(c.used.outcomes[index].shortfall, c.refunded.outcomes[index].shortfall) - lot.shortfall; shortfall > 0 {
+		c.recordShortfall(c.row, step.lotNumber, shortfall, c.selectNote(step.lotNumber))
+	}
+}

@@ -1,0 +1,219 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// replayedAccount is an account whose chains settle as they open, so it has no escrow.
+type replayedAccount struct {
+	deposits, earnings ClassAmounts
+	debt               int64
+	// gifts is the expiring part of deposits.Promo, by expiry.
+	gifts []gift
+	// overdueUntil is the level of the last stepOverdue.
+	overdueUntil int64
+}
+
+// gift is an expiring deposit.
+type gift struct {
+	lotNumber            uint32
+	expiresAt, remaining int64
+}
+
+func (a *replayedAccount) clone() replayedAccount {
+	clone := *a
+	clone.gifts = slices.Clone(a.gifts)
+	return clone
+}
+
+func (a *replayedAccount) getHoldings(class payword.Class) int64 {
+	return *a.deposits.Of(class) + *a.earnings.Of(class)
+}
+
+// computeNet returns what a chargeback can take, less the debt.
+func (a *replayedAccount) computeNet() int64 {
+	return a.getHoldings(payword.Allowance) + a.getHoldings(payword.Cash) - a.debt
+}
+
+func (a *replayedAccount) sumGifts(includes func(gift) bool) (sum int64) {
+	for _, gift := range a.gifts {
+		if includes(gift) {
+			sum += gift.remaining
+		}
+	}
+	return sum
+}
+
+func (a *replayedAccount) sumOverdueGifts() int64 {
+	return a.sumGifts(func(gift gift) bool { return gift.expiresAt <= a.overdueUntil })
+}
+
+// debitCounter lowers counter by up to amount, and returns the rest of amount.
+func debitCounter(counter *int64, amount int64) int64 {
+	part := min(amount, *counter)
+	*counter -= part
+	return amount - part
+}
+
+// usePromo takes amount from the gifts that expire after the Unix time start, other deposits and earnings. It returns the rest.
+func (a *replayedAccount) usePromo(amount, start int64) int64 {
+	spared, rest := a.sumGifts(func(gift gift) bool { return gift.expiresAt <= start }), amount
+	for index := range a.gifts {
+		if a.gifts[index].expiresAt > start {
+			rest = debitCounter(&a.gifts[index].remaining, rest)
+		}
+	}
+	used := min(amount, a.deposits.Promo-spared)
+	a.deposits.Promo -= used
+	return debitCounter(&a.earnings.Promo, amount-used)
+}
+
+// takeCredit takes amount from class, cash and allowance, deposits before earnings, and the rest as debt.
+func (a *replayedAccount) takeCredit(class payword.Class, amount int64) {
+	for _, class := range [...]payword.Class{class, payword.Cash, payword.Allowance} {
+		amount = debitCounter(a.earnings.Of(class), debitCounter(a.deposits.Of(class), amount))
+	}
+	a.debt += amount
+}
+
+func (a *replayedAccount) repayDebt() {
+	debt := a.debt
+	a.debt = 0
+	a.takeCredit(payword.Cash, debt)
+}
+
+// applySegment counts the open chains of usedClasses as redeemed in full, and the others as refunded.
+func (a *replayedAccount) applySegment(segment *segment, usedClasses []payword.Class) {
+	used := segment.used
+	for _, class := range usedClasses {
+		*used.Of(class) += *segment.escrow.Of(class)
+	}
+	a.earnings.Add(segment.earned)
+	a.usePromo(a.usePromo(used.Promo, a.overdueUntil), 0)
+	a.takeCredit(payword.Allowance, used.Allowance)
+	a.takeCredit(payword.Cash, used.Cash)
+	a.repayDebt()
+}
+
+// timelineReplay applies steps to a copy of an account.
+type timelineReplay struct {
+	shard   *Shard
+	row     *accountRow
+	account replayedAccount
+	// histories is indexed by class, and loaded on demand. Without keepsHistories, no step may be a stepChargeback.
+	histories      [payword.Cash + 1]*loadedHistory
+	keepsHistories bool
+	// outcomes is indexed like the steps.
+	outcomes []stepOutcome
+}
+
+type stepOutcome struct {
+	// shortfall is what a chargeback may have missed.
+	taken, shortfall int64
+	// netBefore is replayedAccount.computeNet before the step, and depositsBefore the deposits of its class.
+	netBefore, depositsBefore int64
+	// isFinal is set for a chargeback whose deposit had no effect left at the start of the timeline.
+	isFinal bool
+}
+
+// replayTimeline applies all of t, with the usedClasses of replayedAccount.applySegment.
+func (s *Shard) replayTimeline(row *accountRow, t *timeline, usedClasses []payword.Class) *timelineReplay {
+	replay := &timelineReplay{
+		shard: s, row: row, account: t.base.clone(), outcomes: make([]stepOutcome, len(t.steps)),
+		keepsHistories: slices.ContainsFunc(t.steps, func(step timelineStep) bool { return step.kind == stepChargeback }),
+	}
+	for index := range t.steps {
+		replay.account.applySegment(&t.steps[index].segment, usedClasses)
+		replay.outcomes[index] = replay.applyStep(&t.steps[index])
+	}
+	return replay
+}
+
+func (r *timelineReplay) ensureHistory(class payword.Class) *loadedHistory {
+	if r.histories[class] == nil {
+		r.histories[class] = r.shard.loadBillingHistory(r.row, class, *r.account.deposits.Of(class))
+	}
+	return r.histories[class]
+}
+
+func (r *timelineReplay) storeHistories() {
+	for class, history := range r.histories {
+		if history != nil {
+			r.shard.storeBillingHistory(r.row, payword.Class(class), history)
+		}
+	}
+}
+
+func (s *timelineStep) isCorrection() bool {
+	return s.kind == stepAdjustment || s.kind == stepLowering || s.kind == stepExpiry
+}
+
+func (s *timelineStep) isLevel() bool { return s.kind == stepTopUp || s.kind == stepLowering }
+
+func (s *timelineStep) isCharge() bool { return s.kind == stepChargeback || s.kind == stepCharge }
+
+func (r *timelineReplay) applyStep(step *timelineStep) stepOutcome {
+	account := &r.account
+	deposits, outcome := account.deposits.Of(step.class), stepOutcome{netBefore: account.computeNet()}
+	outcome.depositsBefore = *deposits
+	var change int64
+	switch step.kind {
+	case stepNone, stepBoundary:
+	case stepOverdue:
+		account.overdueUntil = step.level
+	case stepGift:
+		index := len(account.gifts)
+		for index > 0 && account.gifts[index-1].expiresAt > step.level {
+			index--
+		}
+		account.gifts, change = slices.Insert(account.gifts, index, gift{step.lotNumber, step.level, step.amount}), step.amount
+	case stepDeposit, stepTopUp:
+		change = step.amount
+	case stepAdjustment, stepLowering:
+		outcome.taken = account.correctDeposits(step)
+		change = -outcome.taken
+	case stepExpiry:
+		if index := slices.IndexFunc(account.gifts, func(gift gift) bool { return gift.lotNumber == step.lotNumber }); index >= 0 {
+			outcome.taken = min(step.amount, account.gifts[index].remaining)
+			account.gifts, change = slices.Delete(account.gifts, index, index+1), -outcome.taken
+		}
+	case stepCharge:
+		outcome.taken = step.amount
+		account.takeCredit(step.class, step.amount)
+	case stepChargeback:
+		history := r.ensureHistory(step.class)
+		history.recordUse(*deposits, step.day)
+		storedDeposits := history.replayStoredRecords()
+		outcome.taken, outcome.shortfall = history.omitDeposit(step)
+		outcome.isFinal = history.findRecord(step.fingerprint) < history.storedCount && history.replayStoredRecords() == storedDeposits
+		unpaidUse := outcome.taken - (*deposits - history.deposits)
+		*deposits = history.deposits
+		account.takeCredit(step.class, unpaidUse)
+		return outcome
+	}
+	if step.isRecorded && r.keepsHistories {
+		r.ensureHistory(step.class).recordStep(step, *deposits, change)
+	}
+	*deposits += change
+	account.repayDebt()
+	return outcome
+}
+
+// correctDeposits returns what step takes, and removes it from the gifts.
+func (a *replayedAccount) correctDeposits(step *timelineStep) int64 {
+	deposits := *a.deposits.Of(step.class)
+	if step.class != payword.Promo {
+		return min(step.amount, deposits)
+	}
+	if step.precedesVersion4 {
+		// It has already reduced the gifts.
+		return max(0, min(step.amount, deposits-a.sumGifts(func(gift) bool { return true })))
+	}
+	rest := step.amount
+	for index := range a.gifts {
+		rest = debitCounter(&a.gifts[index].remaining, rest)
+	}
+	return min(step.amount, deposits)
+}
