@@ -17,6 +17,9 @@ A viewer cannot send one. Each counts as an offer of its payer, and a tracker pa
 **What remains.** Other releases still go to one connection, once. If the payee has crashed, or has reconnected just then, the unused escrow returns at the seal. It cannot be released sooner without the payee,
 because a crashed payee looks like one that is cut off and holds tokens.
 
+Sending every undelivered release on by account was considered for a payee that has reconnected, and not built. Nothing tells it from a payee that has left, which is the common case. Those releases would use up the tracker's 500 a second,
+which recovered joins need, and any viewer could make the gateways of an account scan all their connections. That risks more than a late refund.
+
 **Test.** `TestJoinWhoseReplyAndGatewayAreLostStrandsNoEscrow`, with the uploaders on the lost gateway.
 
 `TestEscrowForACrashedPayeeReturnsWithinAnHour` shows what remains, and is expected to fail.

@@ -49,7 +49,7 @@ A title whose playlists are not served costs one request for each of them per st
 The earlier fixes asked whether the title may have a key, and then gave the player the stitcher's tags. Now a player gets no key tag of the stitcher at all.
 
 **Rule.** The encrypted segments of a stitched playlist must be a subsequence of one signed playlist, with its ranges and init sections. `watch` and the page write the signed key tags for them, with explicit IVs,
-and with the stitcher's first URI for each signed URI. They also write each `EXTINF`, range and init section anew, and omit the tags that players combine with keys in different ways. The playlist must have `EXT-X-ENDLIST`, since each reload could repeat a segment.
+and with the stitcher's first URI for each signed URI. They also write each `EXTINF`, range and init section anew, and omit the tags that players combine with keys in different ways. The playlist must be complete, and reaches the player with `EXT-X-ENDLIST`, since each reload could repeat a segment.
 Any other key refuses the playlist, and so does any failure to read and verify the signed one. The one exception is a playlist that an advert host serves, which can show any video without a key.
 
 **Why it is safe.** What a player decrypts is a part of what it would decrypt in the unstitched title, with the same method, IVs and grouping under keys. The stitcher still chooses the bytes of each key, as a key server does ([K34](K34-unverifiable-requests.md)).

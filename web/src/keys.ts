@@ -6,6 +6,7 @@ import { describeUri } from "./errors.js";
 import { ChunkpayError } from "./types.js";
 
 const IDENTITY_FORMAT = '"identity"';
+const END_OF_LIST = "#EXT-X-ENDLIST";
 const ATTRIBUTE_PATTERN = /([\w.-]+)=("[^"]*"|[^",\s]*)/g;
 /** These tags are written anew or omitted, because players combine them with keys in different ways. */
 const REPLACED_TAG_PATTERN = /EXTINF|EXT-X-(KEY|MAP|BYTERANGE|MEDIA-SEQUENCE|SKIP|PART|PRELOAD-HINT|STREAM-INF)/;
@@ -139,7 +140,8 @@ export function applySignedKeys(stitched: KeyedPlaylist, signed: KeyedPlaylist):
       const original = candidates[nextIndex++];
       if (!original && isFirst) return undefined;
       // Each reload of a playlist could repeat a segment with another key.
-      if (isFirst && !stitched.includes("#EXT-X-ENDLIST")) refuseKey(item, "its playlist has no #EXT-X-ENDLIST");
+      if (isFirst && !stitched.includes(END_OF_LIST) && !stitched.includes("#EXT-X-PLAYLIST-TYPE:VOD"))
+        refuseKey(item, `its playlist has no ${END_OF_LIST}`);
       if (!original) refuseKey(item, "is not a later encrypted segment of the signed playlist");
       const added = item.keys.find((key) => !findKey(original.keys, key));
       if (added) refuseKey(item, `the signed playlist does not give it KEYFORMAT=${added.format}`);
@@ -148,6 +150,7 @@ export function applySignedKeys(stitched: KeyedPlaylist, signed: KeyedPlaylist):
       writer.writeSegment(item, original);
     }
   }
+  if (!stitched.includes(END_OF_LIST)) writer.lines.push(END_OF_LIST);
   return formatLines(writer.lines);
 }
 

@@ -46,8 +46,11 @@ for (const text of cases) {
   const [name, ...lines] = text.split("\n");
   test(`as in watch: ${name}`, () => {
     const [signed, stitched, expected] = lines.join("\n").split("--\n").map(expandCase);
-    assert.equal(rewritePlaylist(stitched, signed), expected.includes("refused") ? undefined : expected);
-    assert.equal(rewritePlaylist(stitched.replace("#EXT-X-ENDLIST", "#EXT-X-PLAYLIST-TYPE:VOD"), signed), undefined);
+    const setType = (text, type, end = "") => text?.replace("#EXT-X-ENDLIST", `#EXT-X-PLAYLIST-TYPE:${type}${end}`);
+    const expectedText = expected.includes("refused") ? undefined : expected;
+    assert.equal(rewritePlaylist(stitched, signed), expectedText);
+    assert.equal(rewritePlaylist(setType(stitched, "VOD"), signed), setType(expectedText, "VOD", "\n#EXT-X-ENDLIST"));
+    assert.equal(rewritePlaylist(setType(stitched, "EVENT"), signed), undefined);
   });
 }
 

@@ -21,6 +21,7 @@ import (
 const (
 	keyTag         = "#EXT-X-KEY"
 	endOfKeys      = keyTag + ":METHOD=NONE"
+	endOfList      = "#EXT-X-ENDLIST"
 	identityFormat = `"identity"`
 )
 
@@ -150,8 +151,12 @@ func (p *KeyedPlaylist) ApplySignedKeys(signed *KeyedPlaylist) ([]byte, error) {
 		writer.writeSegment(segment, original)
 	}
 	// Each reload of a playlist could repeat a segment with another key.
-	if p.document.IsMultivariant || !slices.Contains(p.document.hls.lines, "#EXT-X-ENDLIST") {
-		return nil, errors.New("the playlist has a key, but lists playlists or has no #EXT-X-ENDLIST")
+	hasEnd := slices.Contains(p.document.hls.lines, endOfList)
+	if p.document.IsMultivariant || !hasEnd && !slices.Contains(p.document.hls.lines, "#EXT-X-PLAYLIST-TYPE:VOD") {
+		return nil, errors.New("the playlist has a key, but lists playlists or has no " + endOfList)
+	}
+	if !hasEnd {
+		writer.WriteString(endOfList + "\n")
 	}
 	return writer.Bytes(), nil
 }
@@ -176,7 +181,7 @@ func (p *KeyedPlaylist) FormatKeyTable() []byte {
 	if writer.Len() == 0 {
 		return nil
 	}
-	return []byte("#EXTM3U\n" + writer.String() + "#EXT-X-ENDLIST\n")
+	return []byte("#EXTM3U\n" + writer.String() + endOfList + "\n")
 }
 
 // checkKeys fails unless the keys of original can replace those of m.

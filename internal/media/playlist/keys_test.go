@@ -40,7 +40,10 @@ func TestStitchedPlaylistGetsTheSignedKeys(t *testing.T) {
 				}
 				testutil.RequireNoError(t, err)
 				testutil.RequireEqual(t, "playlist", string(output), expandCase(sections[2]))
-				_, err = listKeys(strings.Replace(stitched, "#EXT-X-ENDLIST", "#EXT-X-PLAYLIST-TYPE:VOD", 1)).ApplySignedKeys(listKeys(signed))
+				const vodTag = "#EXT-X-PLAYLIST-TYPE:VOD"
+				output = testutil.Must(listKeys(strings.Replace(stitched, "#EXT-X-ENDLIST", vodTag, 1)).ApplySignedKeys(listKeys(signed)))
+				testutil.RequireEqual(t, "playlist without an end", string(output), expandCase(sections[2]+vodTag))
+				_, err = listKeys(strings.Replace(stitched, "#EXT-X-ENDLIST", "#EXT-X-PLAYLIST-TYPE:EVENT", 1)).ApplySignedKeys(listKeys(signed))
 				testutil.RequireEqual(t, "refusal of a playlist that a player reloads", err != nil, true)
 			}
 		})
