@@ -379,7 +379,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K232: two wrong clocks of four dated the ledger if they started first](K232-two-wrong-clocks-of-four.md)
 - [K233: a broker with an empty disk raised the ledger version too early](K233-early-ledger-upgrade.md)
 - [K236: `settings --rollout` gave up at a cut-off broker, and exited with 0](K236-rollout-at-a-cut-off-broker.md)
-- [K237: `ShardUnserved` did not fire when every broker was down](K237-no-alert-without-brokers.md)
 - [K238: `ShardUnserved` did not fire when every broker was down](K238-alert-without-brokers.md)
 - [K234: running seeders ignored a changed premiere](K234-changed-premiere.md)
 - [K235: `watch` sent no entitlement for the playlist of a premium rendition](K235-guarded-premium-directory.md)
