@@ -382,3 +382,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K238: `ShardUnserved` did not fire when every broker was down](K238-alert-without-brokers.md)
 - [K234: running seeders ignored a changed premiere](K234-changed-premiere.md)
 - [K235: `watch` sent no entitlement for the playlist of a premium rendition](K235-guarded-premium-directory.md)
+- [K239: a flipped bit in a key file gave another valid key](K239-flipped-bit-in-a-key-file.md)
+- [K240: the manual's rolling restart stopped every host of the pool](K240-rolling-restart-of-the-pool.md)

@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"bytes"
 	"compress/gzip"
+	"encoding/pem"
 	"errors"
 	"io"
 	"io/fs"
@@ -172,4 +173,24 @@ func TestJoinReplacesOnlyTheTokenOfTheBackupsEnvironment(t *testing.T) {
 		testutil.RequireEqual(t, "presence of a new token", strings.HasPrefix(token, "CHUNKPAY_ADMIN_TOKEN=ey"), true)
 		testutil.RequireEqual(t, "other lines", others, "# Keep all.\nCHUNKPAY_RETAIN=0")
 	}
+}
+
+func TestBundleProtectsTheSecretsOfAnEarlierReleaseWithAChecksum(t *testing.T) {
+	cluster, host := createCluster(t), t.TempDir()
+	const name = "keys/account.key"
+	editKey := func(directory string, edit func(*pem.Block)) {
+		block, _ := pem.Decode(testutil.Must(os.ReadFile(filepath.Join(directory, name))))
+		edit(block)
+		testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), pem.EncodeToMemory(block), 0o600))
+	}
+	flipBit := func(block *pem.Block) { block.Bytes[0] ^= 1 }
+	editKey(cluster.Directory, func(block *pem.Block) { block.Headers = nil })
+	testutil.RequireNoError(t, installBundle(writeBundle(t, cluster, "broker-1"), host))
+	installed := testutil.Must(config.Load(host))
+	testutil.RequireEqual(t, "key", string(testutil.Must(installed.LoadAccountKey())), string(testutil.Must(cluster.LoadAccountKey())))
+
+	editKey(host, flipBit)
+	_, err := installed.LoadAccountKey()
+	requireError(t, err, "account.key is damaged")
+	requireError(t, bundle.Write(io.Discard, installed, config.Identity{Role: config.RoleBroker, ID: 1}), "account.key is damaged")
 }

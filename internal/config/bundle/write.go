@@ -15,6 +15,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
+	"github.com/novellastream/chunkpay/internal/config/keystore"
 )
 
 // A bundle is a tar file in gzip. Its first entry, nameEntry, holds the name of the
@@ -113,6 +114,13 @@ func writeText(writer *tar.Writer, name, text string) error {
 }
 
 func writeFile(writer *tar.Writer, cluster *config.Cluster, name string) error {
+	if path.Dir(name) == keystore.DirectoryName && path.Ext(name) == ".key" {
+		content, err := keystore.ReadKeyForCopy(cluster.ResolvePath(name))
+		if err != nil {
+			return err
+		}
+		return writeText(writer, name, string(content))
+	}
 	file, err := os.Open(cluster.ResolvePath(name))
 	if err != nil {
 		return err

@@ -3,7 +3,6 @@ package keystore
 import (
 	"crypto"
 	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
@@ -71,24 +70,7 @@ func readPEM(path string) ([]byte, error) {
 	if block == nil {
 		return nil, fmt.Errorf("%s holds no PEM block", path)
 	}
-	return block.Bytes, nil
-}
-
-// CreateSecret stores and returns size random bytes.
-func (f Files) CreateSecret(name string, size int) ([]byte, error) {
-	secret := make([]byte, size)
-	rand.Read(secret)
-	return secret, f.createPEM(name+".key", "CHUNKPAY SECRET", secret)
-}
-
-// ReadSecret returns what CreateSecret stored.
-func (f Files) ReadSecret(name string, size int) ([]byte, error) {
-	path := f.ResolvePath(name + ".key")
-	secret, err := readPEM(path)
-	if err == nil && len(secret) != size {
-		return nil, fmt.Errorf("%s holds %d bytes, expected %d", path, len(secret), size)
-	}
-	return secret, err
+	return block.Bytes, verifyChecksum(path, block)
 }
 
 // CreateSigningKey stores a new Ed25519 key, and returns its public part.

@@ -1,14 +1,17 @@
 package keystore_test
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"runtime"
 	"strings"
 	"testing"
 
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config/authority"
 	"github.com/novellastream/chunkpay/internal/config/authority/authoritytest"
+	"github.com/novellastream/chunkpay/internal/config/keystore"
 )
 
 func TestKeysArePrivateAndNeverReplaced(t *testing.T) {
@@ -33,5 +36,21 @@ func TestKeysArePrivateAndNeverReplaced(t *testing.T) {
 	}
 	if _, err := cluster.LoadLedgerKeys(); err == nil || !strings.Contains(err.Error(), "mode 0644") {
 		t.Errorf("LoadLedgerKeys = %v, expected a refusal of mode 0644", err)
+	}
+}
+
+func TestNoFlippedBitChangesASecret(t *testing.T) {
+	const secretSize = 32
+	files := keystore.Files(t.TempDir())
+	secret := testutil.Must(files.CreateSecret("account", secretSize))
+	path := files.ResolvePath("account.key")
+	intact := testutil.Must(os.ReadFile(path))
+	for bit := range 8 * len(intact) {
+		damaged := bytes.Clone(intact)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		testutil.RequireNoError(t, os.WriteFile(path, damaged, 0o600))
+		if read, err := files.ReadSecret("account", secretSize); err == nil && !bytes.Equal(read, secret) {
+			t.Fatalf("the file with bit %d flipped holds another secret", bit)
+		}
 	}
 }

@@ -1,0 +1,17 @@
+# K239: a flipped bit in a key file gave another valid key
+
+**Found by** a tester, which is a model. With one bit of `ledger-1.key` flipped, a broker refused valid tokens with the final `bad_tag`. With one of `account.key`, it acknowledged a deposit to an account that nobody owns. `status` and `audit` showed nothing.
+
+**Cause.** Any bytes of the right length are a valid secret, and the files had no checksum.
+
+**Fix.** Each secret has one in a PEM header, which release 0.4 ignores. A service does not start with a damaged file, a running broker keeps the key that it has loaded, and `bundle` refuses to copy one.
+`bundle` adds the checksum to the files of earlier releases, so the upgrade steps have every bundle sent once.
+
+| Option | Verdict |
+| --- | --- |
+| Digests in the replicated settings | A damaged leader would store the wrong one and stop the healthy brokers, and it does not cover gateways |
+| Services rewrite their files with a checksum | A rewrite that races with the deletion of a leaked key would bring it back |
+
+The operator's own copy of an earlier release's key stays without a checksum, so `bundle` trusts it as before. Private keys need none, since a damaged one makes signatures that fail.
+
+**Tests.** `TestNoFlippedBitChangesASecret` and `TestBundleProtectsTheSecretsOfAnEarlierReleaseWithAChecksum`. The tester's script passes for both keys.
