@@ -15,14 +15,18 @@ so if the old manifest does not list that playlist.
 kept, and no player showed a frame. Until the first segment is looked up, the loader now accepts a later manifest if every playlist that it has verified
 also matches that one. After any later mismatch, it refreshes the manifest in the browser's cache, once for each title.
 
-**What remains.** If every playlist before the first segment is equal in both publications, as an MPD may be, the changed segments are refused until the
-title is opened again. Replacing the manifest then would need a comparison of all delivered segments, and a restart of the session under pending reads. That could store a chunk under the ID of another publication, and was not attempted.
+**Equal playlists.** If every playlist was equal in both publications, as an MPD may be, the changed segments were refused until the title was opened again. The request for the manifest that already followed such a
+mismatch now replaces it, if the later one has every playlist, init section and index that the player has received. The loader then verifies the segment again, as it does for every request that the change has overtaken.
+A stitched playlist is not verified, so there an unlisted segment causes that request too. An ordinary opening still sends no `Cache-Control`.
+
+A new session would get chunks of the earlier manifest from pending reads, under IDs that now name other bytes, and would start `spent` and its limit from 0. So the page keeps the session for the account, switches its peers off, and plays the rest from the origin.
+That is the cost, besides a wait of up to 5 s for the manifest before the first mismatch is reported. A player that has an init section which the later publication changes still gets `integrity`, since it could not be trusted to decode the later segments.
 
 **A fix that was undone.** Fetching the root with the cache mode `no-cache` made such a title play at once. But the browser then sends `Cache-Control: max-age=0` at every opening, so a CDN that obeys it would pass a premiere's
 whole audience to the origin. `web/test/differential.js` forbids that header, and failed. `no-store` and `reload` send a stronger one, and `only-if-cached` works only on the page's own origin.
 
-**Tests.** In `web/test/loading.test.js`: "plays a title that is published again while its old manifest is cached", "a cached manifest is replaced ..." and
-"expected failure, K122".
+**Tests.** In `web/test/loading.test.js`: "plays a title that is published again while its old manifest is cached" and "a cached manifest is replaced ...".
+`web/test/publication.test.js` covers equal playlists with all four players, and replaces the expected failure.
 
 The test "a title that is published again before Play ..." timed out in some runs, with and without this change. Its second uploader buffered only 4 s ahead, as a viewer
 does that waits for peers. Both uploaders now fill their buffer with `originOnly`, and then switch peers on. The assertions are unchanged.

@@ -57,6 +57,8 @@ export class Chunkpay {
   #sessionStarting: Promise<CoreSession> | undefined;
   /** Set from the start of the session until `close` is called. */
   #session: CoreSession | undefined;
+  /** Whether a later publication has replaced the manifest during playback. The session then only serves the account. */
+  #isOriginOnly = false;
   #closing: Promise<void> | undefined;
   /** Set from the call of `close` until the connection is released, or kept for a `Seeder`. */
   #handover: Promise<unknown> | undefined;
@@ -90,7 +92,7 @@ export class Chunkpay {
     const loaderHost: LoaderHost = {
       cache: this.#cache,
       signal: this.#lifetime.signal,
-      handleManifestChange: () => this.#restartSession(),
+      handleManifestChange: (hasSegment) => (hasSegment ? this.#leaveSwarm() : this.#restartSession()),
       handlePlayheadChange: () => {
         this.#followMedia();
         // A hidden tab may have no tick for a minute.
@@ -165,7 +167,8 @@ export class Chunkpay {
   /** Changes the given settings. Chunks in transit are completed and paid for. */
   updateSettings(changes: Partial<Settings>): void {
     this.#settings = mergeSettings(this.#settings, changes);
-    this.#runInBackground(this.#session?.setSettings(convertSettings(this.#settings)));
+    const originOnly = this.#settings.originOnly || this.#isOriginOnly;
+    this.#runInBackground(this.#session?.setSettings(convertSettings({ ...this.#settings, originOnly })));
   }
 
   /** Whether a level of hls.js, or any `{ uri }` of a media playlist, is a premium rendition. */
@@ -231,6 +234,13 @@ export class Chunkpay {
     return (this.#sessionStarting = starting);
   }
 
+  /** Pending reads hold chunks of the earlier manifest, whose indexes would name other bytes in a new session. */
+  #leaveSwarm(): void {
+    this.#isOriginOnly = true;
+    this.#cache.close();
+    this.updateSettings({});
+  }
+
   /** Replaces the session, which serves one manifest. */
   #restartSession(): void {
     const previous = this.#sessionStarting;
@@ -283,11 +293,12 @@ export class Chunkpay {
       settings: convertSettings(this.#settings),
       swarm: this.#swarm,
     });
-    if (manifest !== this.#loader.manifest) return session;
+    const isReplaced = () => manifest !== this.#loader.manifest && !this.#isOriginOnly;
+    if (isReplaced()) return session;
     // Without the playhead, the peer would take the chunks after the retained ones for urgent.
     this.#sendPlayhead(session);
     await this.#cache.start(session);
-    if (this.#lifetime.signal.aborted || manifest !== this.#loader.manifest) return session;
+    if (this.#lifetime.signal.aborted || isReplaced()) return session;
     this.#session = session;
     this.updateSettings({});
     this.#account.start(session);

@@ -8,7 +8,7 @@ import { EntitlementHolder, EXPIRY_MARGIN_MS } from "./entitlement.js";
 import { convertError, describeUri, ManifestUnavailableError, OriginError } from "./errors.js";
 import { filterResponse } from "./interstitials.js";
 import { listSuffixes, TitleLocations } from "./locations.js";
-import { decodeText, getDirectory, Manifest, ROOT_PATH, verifyFile } from "./manifest.js";
+import { decodeText, getDirectory, type Manifest, verifyFile } from "./manifest.js";
 import { OriginMeter } from "./meter.js";
 import {
   type ByteRange,
@@ -18,6 +18,7 @@ import {
   type PlayerRequest,
   type PlayerResponse,
 } from "./player.js";
+import { Publication } from "./publication.js";
 import { checkAdvertRange, checkRewrittenRange } from "./ranges.js";
 import { findPremiumBitrate, findStitchedPremiumBitrate } from "./renditions.js";
 import { type Chunks, SegmentAssembler, type SendRequest } from "./segment.js";
@@ -27,7 +28,7 @@ import { ChunkpayError, type Options } from "./types.js";
 
 const WHOLE_FILE = { start: 0, end: Infinity };
 const MANIFEST_OUTAGE_RETRY_DELAY_MS = 1000;
-/** The longest that the repeat of a playlist waits for the refresh of the browser's cache. */
+/** The longest that the repeat of a request waits for the refresh of the browser's cache or of the manifest. */
 const REFRESH_TIMEOUT_MS = 5000;
 /** Matches a line of an HLS playlist that is a relative path. */
 const RELATIVE_URI_PATTERN = /^[^#\s/<][^:?\n]*(\?|$)/m;
@@ -39,8 +40,8 @@ export interface LoaderHost {
   readonly cache: PeerCache;
   /** Aborts when the owner closes. */
   readonly signal: AbortSignal;
-  /** A later publication has replaced the manifest, which happens only before the player has a segment. */
-  handleManifestChange(): void;
+  /** A later publication has replaced the manifest. `hasSegment` is false if the player has yet to ask for a segment. */
+  handleManifestChange(hasSegment: boolean): void;
   handlePlayheadChange(): void;
   handleRenditionChange(): void;
   reportError(error: unknown): void;
@@ -56,35 +57,27 @@ export class TitleLoader {
 
   readonly #host: LoaderHost;
   readonly #options: Options;
-  readonly #publisherKeys: Bytes[];
+  readonly #publication: Publication;
   readonly #locations: TitleLocations;
   readonly #adverts = new AdvertUrls();
   readonly #assembler: SegmentAssembler;
   readonly #stitchedKeys: StitchedKeys;
-  #manifest: Manifest | undefined;
-  /** Undefined after a failure, so that the next caller tries again. */
-  #manifestLoading: Promise<Manifest> | undefined;
-  /** Whether the browser's cache may hold a manifest of an earlier publication. */
-  #isManifestStale = false;
-  #isCachedManifestRefreshed = false;
   /** The latest refresh of the browser's cache. It never rejects. */
-  #cacheRefreshing: Promise<void> | undefined;
+  #cacheRefreshing: Promise<unknown> | undefined;
   /** Whether the player has a playlist, from which all its other URLs follow. */
   #hasPlaylist = false;
   #topPlaylist: { url: URL; response: HttpResponse } | undefined;
-  /** The verified playlists, until the first segment. */
-  readonly #playlistsByPath = new Map<string, Bytes>();
-  /** Whether a segment has been looked up in the manifest, which must then stay that publication's. */
-  #hasSegment = false;
   /** The text of the player's current top playlist, if that is the title's and has content steering. */
   #steeredPlaylist: string | undefined;
 
   constructor(host: LoaderHost, options: Options, publisherKeys: Bytes[]) {
     this.#host = host;
     this.#options = options;
-    this.#publisherKeys = publisherKeys;
     this.entitlement = new EntitlementHolder(options);
     this.cdn = new Cdn(options, this.entitlement, (url) => this.#locations.isTrusted(url));
+    this.#publication = new Publication(this.cdn, options.title, publisherKeys, (manifest, isReplacement) =>
+      this.#applyManifest(manifest, isReplacement),
+    );
     const { advertHosts = [], mapUrl } = options.rewrittenPlaylists ?? {};
     this.#locations = new TitleLocations(this.cdn.titleUrl, advertHosts, mapUrl);
     this.#stitchedKeys = new StitchedKeys(this.cdn, this.#locations, advertHosts);
@@ -92,53 +85,23 @@ export class TitleLoader {
   }
 
   get manifest(): Manifest | undefined {
-    return this.#manifest;
+    return this.#publication.manifest;
   }
 
   loadManifest(): Promise<Manifest> {
-    const fetchFile = (path: string, isStale: boolean) => this.cdn.fetchManifestFile(path, isStale);
-    return (this.#manifestLoading ??= Manifest.open(
-      fetchFile,
-      this.#options.title,
-      this.#publisherKeys,
-      this.#isManifestStale,
-    ).then(
-      async (manifest) => {
-        const isCompatible = await this.#matchesVerifiedPlaylists(manifest);
-        const previous = this.#manifest;
-        if (previous && (!isCompatible || this.#hasSegment || previous.isSamePublication(manifest))) return previous;
-        for (const base of manifest.baseUrls) this.#locations.addBase(new URL(base, this.cdn.titleUrl));
-        this.#manifest = manifest;
-        if (previous) this.#host.handleManifestChange();
-        await this.#findPremiumBitrate(manifest).catch((error: unknown) => this.#host.reportError(error));
-        return manifest;
-      },
-      (error: unknown) => {
-        this.#manifestLoading = undefined;
-        this.#isManifestStale ||= !(error instanceof OriginError);
-        throw error;
-      },
-    ));
+    return this.#publication.loadManifest();
   }
 
-  /** Whether the playlists that the player has are also those of `manifest`. */
-  async #matchesVerifiedPlaylists(manifest: Manifest): Promise<boolean> {
-    try {
-      for (const [path, data] of this.#playlistsByPath) {
-        const [first, ...rest] = await manifest.findChunks(path, WHOLE_FILE);
-        if (!first) return false;
-        await verifyFile([first, ...rest], data);
-      }
-      return true;
-    } catch {
-      return false;
-    }
+  async #applyManifest(manifest: Manifest, isReplacement: boolean): Promise<void> {
+    for (const base of manifest.baseUrls) this.#locations.addBase(new URL(base, this.cdn.titleUrl));
+    if (isReplacement) this.#host.handleManifestChange(this.#publication.hasSegment);
+    await this.#findPremiumBitrate(manifest).catch((error: unknown) => this.#host.reportError(error));
   }
 
   isPremiumPlaylist(url: string): boolean {
     return this.#locations
       .listPaths(new URL(url, document.baseURI))
-      .some((path) => this.#manifest?.isPremiumTrack(path));
+      .some((path) => this.manifest?.isPremiumTrack(path));
   }
 
   /** It never rejects: a failure is a response with its status, as from the origin. */
@@ -197,9 +160,9 @@ export class TitleLoader {
       return await this.#loadPlaylistOnce(request);
     } catch (error) {
       const { code } = convertError(error);
-      if (code === "not_listed" && !this.#hasPlaylist) this.#discardManifest();
+      if (code === "not_listed" && !this.#hasPlaylist) void this.#publication.refreshManifest();
       else if (code !== "integrity") throw error;
-      await Promise.race([this.#cacheRefreshing, new Promise((resolve) => setTimeout(resolve, REFRESH_TIMEOUT_MS))]);
+      await waitForRefresh(this.#cacheRefreshing);
       return this.#loadPlaylistOnce(request);
     }
   }
@@ -208,7 +171,7 @@ export class TitleLoader {
     const url = new URL(request.url);
     const [path] = this.#locations.listPaths(url);
     // The player asks for a segment next, so this saves it a round trip.
-    if (path !== undefined) this.#manifest?.prefetchTrack(path);
+    if (path !== undefined) this.manifest?.prefetchTrack(path);
     if (request.isRendition === false) this.#steeredPlaylist = undefined;
     const response = await this.#send(request);
     if (!isSuccess(response)) return response;
@@ -217,7 +180,7 @@ export class TitleLoader {
         const manifest = await this.loadManifest();
         if (!this.#options.rewrittenPlaylists) await this.#verifyPlaylist(request, response);
         // The failure of a concurrent request may have replaced it.
-        if (manifest === this.#manifest) return manifest;
+        if (manifest === this.manifest) return manifest;
       }
     });
     if (!this.#hasPlaylist) {
@@ -245,10 +208,10 @@ export class TitleLoader {
     const chunks = listed ?? (await this.#findChunks(listSuffixes(url), WHOLE_FILE));
     if (!chunks) throw this.#createUnlistedError(url);
     await this.#watchIntegrity(request, verifyFile(chunks, new Uint8Array(response.data)));
-    if (!this.#hasSegment) this.#playlistsByPath.set(chunks[0].path, new Uint8Array(response.data.slice(0)));
+    this.#publication.requireChunks(chunks);
     const responseUrl = new URL(response.url);
     if (RELATIVE_URI_PATTERN.test(text)) this.#checkRedirect(responseUrl, chunks[0].path);
-    const titleUrls = (this.#manifest?.baseUrls ?? []).map((base) => new URL(base, responseUrl));
+    const titleUrls = (this.manifest?.baseUrls ?? []).map((base) => new URL(base, responseUrl));
     this.#adverts.addSignedPlaylist(text, responseUrl, titleUrls);
     // Any other directory may hold another title with an equal playlist, whose segments must not come from the cache.
     if (!listed && !mayBeNewLocation) return;
@@ -262,7 +225,7 @@ export class TitleLoader {
   /** In the directory of another rendition, the relative URIs of the playlist `path` would name that one's segments. */
   #checkRedirect(responseUrl: URL, path: string): void {
     const directory = getDirectory(this.#locations.listPaths(responseUrl)[0] ?? path);
-    if (directory !== getDirectory(path) && this.#manifest?.hasPlaylistIn(directory))
+    if (directory !== getDirectory(path) && this.manifest?.hasPlaylistIn(directory))
       throw new ChunkpayError("integrity", `${path} was loaded from the directory "${directory}" of another rendition`);
   }
 
@@ -284,7 +247,7 @@ export class TitleLoader {
   async #loadSegment(request: PlayerRequest): Promise<HttpResponse> {
     const url = new URL(request.url);
     const paths = this.#locations.listPaths(url);
-    const isPremium = await (this.entitlement.current && this.#manifest?.hasPremiumFile(paths).catch(() => false));
+    const isPremium = await (this.entitlement.current && this.manifest?.hasPremiumFile(paths).catch(() => false));
     const sendNow: SendRequest = (headers) => {
       const sending = this.#send(request, isPremium, headers);
       return paths.length > 0 ? this.meter.measure(sending) : sending;
@@ -296,24 +259,49 @@ export class TitleLoader {
     const send: SendRequest = (headers) => (!headers && early) || sendNow(headers);
 
     const verified = await this.#retryDuringOutage(request, async () => {
-      const range = parseRange(request) ?? WHOLE_FILE;
-      // The manifest may add locations.
-      await this.loadManifest();
-      this.#hasSegment = true;
-      this.#playlistsByPath.clear();
-      const chunks = await this.#findChunks(this.#locations.listPaths(url), range);
-      if (chunks) return this.#readChunks(request, chunks, send);
-      const { rewrittenPlaylists } = this.#options;
-      if (rewrittenPlaylists ? rewrittenPlaylists.advertHosts.includes(url.host) : this.#adverts.has(url))
-        return undefined;
-      // A steering manifest or a hook of the page may move a file anywhere. Its name alone does not show that it is of
-      // this title, so only the origin's bytes can.
-      const moved = rewrittenPlaylists ? undefined : await this.#findChunks(listSuffixes(url), range);
-      if (!moved) throw this.#createUnlistedError(url, request.headers.Range);
-      return this.#watchIntegrity(request, this.#assembler.assemble(request, moved, [], send));
+      for (;;) {
+        // The manifest may add locations.
+        await this.loadManifest();
+        this.#publication.hasSegment = true;
+        const { manifest } = this;
+        const verifying = this.#verifySegment(request, send);
+        await verifying.catch((error: unknown) => {
+          const { code } = convertError(error);
+          // A stitched playlist is not verified, so it may be of a later publication than the manifest.
+          const mayBeLater = code === "integrity" || (code === "not_listed" && this.#options.rewrittenPlaylists);
+          return mayBeLater && waitForRefresh(this.#publication.refreshManifest());
+        });
+        if (manifest === this.manifest) return verifying;
+      }
     });
     if (verified) return verified;
     return this.#options.rewrittenPlaylists ? checkAdvertRange(request, await send()) : send();
+  }
+
+  /** Returns undefined for a segment of an advert. */
+  async #verifySegment(request: PlayerRequest, send: SendRequest): Promise<HttpResponse | undefined> {
+    const [url, range] = [new URL(request.url), parseRange(request) ?? WHOLE_FILE];
+    const chunks = await this.#findChunks(this.#locations.listPaths(url), range);
+    if (chunks) return this.#readChunks(request, chunks, send);
+    const { rewrittenPlaylists } = this.#options;
+    if (rewrittenPlaylists ? rewrittenPlaylists.advertHosts.includes(url.host) : this.#adverts.has(url))
+      return undefined;
+    // A steering manifest or a hook of the page may move a file anywhere. Its name alone does not show that it is of
+    // this title, so only the origin's bytes can.
+    const moved = rewrittenPlaylists ? undefined : await this.#findChunks(listSuffixes(url), range);
+    if (!moved) throw this.#createUnlistedError(url, request.headers.Range);
+    return this.#assembleSegment(request, moved, [], send);
+  }
+
+  async #assembleSegment(
+    request: PlayerRequest,
+    chunks: Chunks,
+    parts: (Bytes | undefined)[],
+    send: SendRequest,
+  ): Promise<HttpResponse> {
+    const response = await this.#watchIntegrity(request, this.#assembler.assemble(request, chunks, parts, send));
+    if (isSuccess(response) && chunks[0].track.kind === "auxiliary") this.#publication.requireChunks(chunks);
+    return response;
   }
 
   async #readChunks(request: PlayerRequest, chunks: Chunks, send: SendRequest): Promise<HttpResponse> {
@@ -333,7 +321,7 @@ export class TitleLoader {
       () => Math.min(getSlackSeconds(), getLimitSeconds()),
       request.signal,
     );
-    const response = await this.#watchIntegrity(request, this.#assembler.assemble(request, chunks, parts, send));
+    const response = await this.#assembleSegment(request, chunks, parts, send);
     if (!this.#options.rewrittenPlaylists) return response;
     return checkRewrittenRange(await this.loadManifest(), chunks[0], request, response);
   }
@@ -354,27 +342,19 @@ export class TitleLoader {
       return await verification;
     } catch (error) {
       if (error instanceof ChunkpayError && error.code === "integrity") {
-        this.#cacheRefreshing = this.cdn.refreshCache(request).catch(() => undefined);
-        if (!this.#hasSegment) this.#discardManifest();
-        else this.#refreshCachedManifest();
+        const refreshing = this.cdn.refreshCache(request).catch(() => undefined);
+        this.#cacheRefreshing = Promise.all([refreshing, this.#publication.refreshManifest()]);
       }
       throw error;
     }
-  }
-
-  /** Lets the next opening of the title find a later publication. */
-  #refreshCachedManifest(): void {
-    if (this.#isCachedManifestRefreshed) return;
-    this.#isCachedManifestRefreshed = true;
-    this.cdn.fetchManifestFile(ROOT_PATH, true).catch(() => (this.#isCachedManifestRefreshed = false));
-  }
-
-  #discardManifest(): void {
-    [this.#manifestLoading, this.#isManifestStale] = [undefined, true];
   }
 
   #createUnlistedError({ href }: URL, range?: string): ChunkpayError {
     const name = `${describeUri(href)}${range ? ` with ${range}` : ""}`;
     return new ChunkpayError("not_listed", `${name} is not listed in the manifest of title ${this.#options.title}`);
   }
+}
+
+function waitForRefresh(refreshing: Promise<unknown> | undefined): Promise<unknown> {
+  return Promise.race([refreshing, new Promise((resolve) => setTimeout(resolve, REFRESH_TIMEOUT_MS))]);
 }

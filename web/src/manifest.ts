@@ -179,6 +179,13 @@ export class Manifest {
     return chunks;
   }
 
+  /** Whether this manifest lists the same bytes as `chunk` of another, in a file of the same size. */
+  async hasChunk({ path, offset, size, fileSize, hash }: Chunk): Promise<boolean> {
+    const isMatch = (chunk: Chunk) =>
+      chunk.offset === offset && chunk.fileSize === fileSize && areEqual(chunk.hash, hash);
+    return (await this.#findChunk(path, { start: offset, end: offset + size }, isMatch)) !== undefined;
+  }
+
   /** Whether a chunk starts or ends at `offset` in the file `path`. The chunk of a label, which has one byte, does not count. */
   async isChunkBoundary(path: string, offset: number): Promise<boolean> {
     const isMatch = (chunk: Chunk) => chunk.size > 1 && [chunk.offset, chunk.offset + chunk.size].includes(offset);

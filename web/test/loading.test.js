@@ -7,7 +7,6 @@ import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { findSkipReason, launchBrowser } from "./browser.js";
-import { waitUntil } from "./cluster.js";
 import { ADD_CLONE, awaitSteering, isSecondHost, signUris } from "./site/chains.js";
 import { GatewayProxy } from "./site/gateway-proxy.js";
 import { Site } from "./site/site.js";
@@ -132,19 +131,6 @@ describe("a page's loading", { skip: findSkipReason("chrome"), concurrency: 4 },
     const isPlaying = () => viewer.page.evaluate(() => document.querySelector("video").currentTime > 1);
     await viewer.waitUntil("it plays or fails", ({ errors }) => errors.length > 0 || isPlaying());
     assert.deepEqual(viewer.state.errors, []);
-  });
-
-  test("expected failure, K122: a publication that keeps every playlist plays only at the second opening", async (t) => {
-    const data = await readFile(join(await encodeTitle("short"), "chunk-stream0-00001.m4s"));
-    const edits = { "chunk-stream0-00001.m4s": () => data.fill(MARKER, data.length - 100, data.length - 10) };
-    const viewer = await reopenAfterPublication(t, "equal-playlists", edits);
-    await viewer.waitUntil("it reports an error", ({ errors }) => errors.length > 0);
-    assert.deepEqual(viewer.errorCodes, ["integrity"]);
-    const hasNewManifest = async (url) => {
-      const readManifest = async (cache) => (await fetch(new URL("chunkpay.manifest", url), { cache })).text();
-      return (await readManifest("force-cache")) === (await readManifest("no-store"));
-    };
-    await waitUntil("the cache has the new manifest", () => viewer.page.evaluate(hasNewManifest, viewer.config.url));
   });
 
   test("a title with a base URL and many auxiliary files plays", async (t) => {

@@ -1,0 +1,102 @@
+// A title is published again with equal playlists, while the browser's cache holds the first manifest.
+import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, before, describe, test } from "node:test";
+import { findSkipReason, launchBrowser } from "./browser.js";
+import { Site } from "./site/site.js";
+import { encodeTitle, publishTitle } from "./site/titles.js";
+
+const MARKER = "later publication";
+
+describe("a later publication", { skip: findSkipReason("chrome"), concurrency: 3 }, () => {
+  let site, browser;
+
+  before(async () => {
+    site = await Site.start();
+    browser = await launchBrowser("chrome", { acceptInsecureCerts: true });
+  });
+  after(async () => {
+    await site?.stop();
+    await browser?.close();
+  });
+
+  /** Returns the edits that write MARKER into the video segment `number`. */
+  async function markSegment(form, number) {
+    const name = `chunk-stream0-${String(number).padStart(5, "0")}.m4s`;
+    const data = await readFile(join(await encodeTitle(form), name));
+    return { [name]: () => data.fill(MARKER, data.length - 100, data.length - 10) };
+  }
+
+  async function createViewer(t, config) {
+    const viewer = await site.createViewer({ forgeryMarker: MARKER, ...config });
+    t.after(() => viewer.dispose());
+    return viewer;
+  }
+
+  /** Opens the title, publishes it again with `edits`, and reopens it. The browser caches the paths of `cachedPattern`. */
+  async function reopenAfterPublication(t, config, edits, cachedPattern = /\.manifest$/) {
+    const viewer = await createViewer(t, config);
+    viewer.cdn.intercept = ({ path }) => ({
+      headers: { "Cache-Control": cachedPattern.test(path) ? "max-age=600" : "no-store" },
+    });
+    await publishTitle(site.cluster, config.title, { form: "short" });
+    await (await viewer.open(browser)).waitForPosition(0.1);
+    await viewer.page.goto("about:blank");
+    await publishTitle(site.cluster, config.title, { form: "short", edits });
+    viewer.state = { errors: [], fatalErrors: [] };
+    await viewer.page.goto(viewer.pageUrl);
+    await viewer.waitUntil("it gets the later bytes or fails", (state) => state.forgedAppendCount || state.errors[0]);
+    return viewer;
+  }
+
+  for (const [player, number, options] of [
+    ["hls", 1],
+    ["shaka", 1],
+    ["dash", 1],
+    ["videojs", 1],
+    ["hls", 3],
+    ["dash", 3],
+    ["hls", 2, { rewrittenPlaylists: { advertHosts: [] } }],
+  ]) {
+    test(`player ${player} plays one that changes segment ${number}${options ? ", with a stitcher" : ""}`, async (t) => {
+      const config = { player, title: `${player}-${number}`, options };
+      const viewer = await reopenAfterPublication(t, config, await markSegment("short", number));
+      assert.deepEqual([viewer.state.errors, viewer.state.fatalErrors], [[], []]);
+      await viewer.waitForPosition(0.1);
+      const requests = viewer.cdn.requests.filter(({ path }) => path.endsWith(".manifest"));
+      assert.deepEqual(
+        requests.map(({ headers }) => headers["cache-control"]),
+        [undefined, "no-cache"],
+      );
+    });
+  }
+
+  test("its segments do not follow an init section of the earlier one", async (t) => {
+    const edits = await markSegment("short", 1);
+    const data = await readFile(join(await encodeTitle("short"), "init-stream0.m4s"));
+    edits["init-stream0.m4s"] = () => Buffer.concat([data, Buffer.from("\0\0\0\x08free")]);
+    const viewer = await reopenAfterPublication(t, { title: "init" }, edits, /\.manifest$|init-/);
+    assert.deepEqual([viewer.errorCodes, viewer.state.forgedAppendCount], [["integrity"], 0]);
+  });
+
+  test("a viewer that finds it during playback leaves its peers, and keeps its account", async (t) => {
+    await publishTitle(site.cluster, "playing", {});
+    const options = { settings: { upload: true } };
+    const uploader = await createViewer(t, { title: "playing", bufferSeconds: 30, options });
+    await (await uploader.open(browser)).waitUntil("it has buffered", (state) => state.bufferedEnd > 25);
+    await uploader.waitUntil("it is connected", ({ statistics }) => statistics?.connected);
+    const viewer = await createViewer(t, { title: "playing", bufferSeconds: 10, isFunded: true });
+    await (await viewer.open(browser)).waitForStatistic("spent", 1);
+    uploader.run("pause");
+    const { spent } = viewer.state.statistics;
+    await publishTitle(site.cluster, "playing", { edits: await markSegment("simple", 46) });
+    viewer.run("seek", 90);
+    await viewer.waitUntil("it gets the later bytes or fails", (state) => state.forgedAppendCount || state.errors[0]);
+    assert.deepEqual(viewer.state.errors, []);
+    await viewer.waitUntil("it has no peer", ({ statistics }) => statistics.uploaderCount === 0);
+    await viewer.waitForPosition(93);
+    assert.ok(viewer.state.statistics.spent >= spent);
+    assert.ok((await viewer.page.evaluate(() => window.chunkpay.getBalance())).allowance > 0);
+  });
+});
