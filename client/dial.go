@@ -29,6 +29,8 @@ type dialAttempt struct {
 	// timeout limits the dial and its login.
 	timeout   time.Duration
 	startedAt time.Time
+	// hasPromptHandshake is set if the Dialer has returned a Conn within singleSYNTimeout. A browser's shows no handshake.
+	hasPromptHandshake bool
 	// The remaining fields are those of dialFailure.
 	isAccepted, hasFetchFailed bool
 }

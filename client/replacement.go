@@ -27,6 +27,8 @@ const (
 	singleSYNTimeout = 900 * time.Millisecond
 	// replacementTimeout limits a speculative dial with its login.
 	replacementTimeout = 8 * time.Second
+	// maxBalancerRetries limits the dials that soon follow one which a balancer has passed to a hung host.
+	maxBalancerRetries = 2
 	// lastRetryTimeout is the time that a link with an outage has once its replacement works.
 	lastRetryTimeout = 500 * time.Millisecond
 )
@@ -185,6 +187,10 @@ func (n *connection) replaceLink(ctx context.Context, checksLedger bool) time.Du
 	if failure.isSlow && !n.isLoggedIn() {
 		// The other dial is still waiting, so the cause is overload rather than one host.
 		return drawJitteredDelay(replacementBackoff.limit, 0)
+	} else if failure.isSlow && attempt.hasPromptHandshake && n.link.receivedAt.Before(attempt.startedAt) && n.replacer.pacer.failureCount <= maxBalancerRetries {
+		// The network has carried a TLS handshake at once, but neither link has had a frame since. So a
+		// balancer has made that handshake and chosen a hung host, and may choose another.
+		return drawJitteredDelay(firstSlowFailureDelay, 0)
 	} else if failure.isSlow && attempt.host != "" && attempt.host == attempt.linkHost {
 		// There is no other host, and a proxy accepts such a dial in a congestion, which its handshake prolongs.
 		return drawJitteredDelay(replacementBackoff.limit, 0)

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -128,16 +129,50 @@ func TestCloseLeavesADeadHostDespiteTheBackoff(t *testing.T) {
 	})
 }
 
-// A balancer without health checks passes the speculative dial to the hung gateway again.
+// tcpBalancer is a faultyPool that passes TCP through, so that a hung host also stalls the TLS handshake.
+type tcpBalancer struct{ *faultyPool }
+
+func (b tcpBalancer) Dial(ctx context.Context, address string) (Conn, error) {
+	conn, err := b.faultyPool.Dial(ctx, address)
+	if _, isFirstHost := conn.(faultyConn); isFirstHost && b.fault.Load() == hostHung {
+		<-ctx.Done()
+		return nil, errors.Join(ctx.Err(), conn.Close())
+	}
+	return conn, err
+}
+
+// readAfterHang returns the error of a read whose speculative dial reaches the hung gateway again, through
+// dialer, which is a balancer without health checks in front of pool.
+func (f *fixture) readAfterHang(pool *faultyPool, dialer Dialer) error {
+	client := f.startClient("alice", func(config *Config) { config.Directory, config.Dialer = StaticGateways(balancerAddress), dialer })
+	pool.dialCount.Add(1) // Another client has taken the turn of the working gateway.
+	pool.fault.Store(hostHung)
+	ctx, cancel := context.WithTimeout(f.t.Context(), 3*failoverTarget)
+	defer cancel()
+	_, err := client.GetBalance(ctx)
+	return err
+}
+
+func TestClientLeavesAHungGatewayBehindATLSBalancer(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		pool := &faultyPool{service: f.fakeService}
+		testutil.RequireNoError(t, f.readAfterHang(pool, pool))
+	})
+}
+
 func TestBalancerKeepsAClientOnItsHungGateway(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		pool := &faultyPool{service: f.fakeService}
-		client := f.startClient("alice", func(config *Config) { config.Directory, config.Dialer = StaticGateways(balancerAddress), pool })
-		pool.dialCount.Add(1) // Another client has taken the turn of the working gateway.
-		pool.fault.Store(hostHung)
-		ctx, cancel := context.WithTimeout(t.Context(), 3*failoverTarget)
-		defer cancel()
-		_, err := client.GetBalance(ctx)
-		testutil.ExpectBug(t, "K18", err)
+		testutil.ExpectBug(t, "K18", f.readAfterHang(pool, tcpBalancer{pool}))
+	})
+}
+
+func TestHungPoolBehindATLSBalancerCausesFewDials(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		client := f.startClient("alice", func(config *Config) { config.Directory = StaticGateways(balancerAddress) })
+		f.Update(func() { f.Intercept = func(protocol.RawMessage) (*Error, bool) { return nil, true } })
+		client.RefreshBalance()
+		advanceTime(90 * time.Second)
+		testutil.RequireEqual(t, "dial count", f.countDials(), 2+maxBalancerRetries)
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/gobwas/ws"
 
@@ -52,8 +53,9 @@ func (d *TLSDialer) Dial(ctx context.Context, address string) (Conn, error) {
 	return dialGateway(ctx, d, &dialAttempt{address: address, fallbackAddress: address, tcpTimeout: dialTimeout})
 }
 
-// dialGateway sets attempt.isAccepted. Only a TLSDialer shows that no host has accepted.
-func dialGateway(ctx context.Context, dialer Dialer, attempt *dialAttempt) (Conn, error) {
+// dialGateway sets attempt.isAccepted and attempt.hasPromptHandshake. Only a TLSDialer shows that no host has accepted.
+func dialGateway(ctx context.Context, dialer Dialer, attempt *dialAttempt) (_ Conn, err error) {
+	defer func() { attempt.hasPromptHandshake = err == nil && time.Since(attempt.startedAt) < singleSYNTimeout }()
 	tlsDialer, isTLS := dialer.(*TLSDialer)
 	if !isTLS {
 		attempt.isAccepted = true

@@ -17,10 +17,16 @@ One more dial at once, after a slow dial that was accepted, was tried. It left t
 which is the load that prolongs a congestion. It would also only halve the affected clients behind two hosts, and help none behind a balancer that chooses by the client's address, so it was not kept.
 Every balancer configuration in `deploy/` [checks its hosts](K18-hung-gateway-behind-nginx.md).
 
+**A prompt handshake.** That attempt lacked evidence against congestion. A TLS handshake that completes within 0.9 s is such evidence, and behind a balancer that terminates TLS it completes although the chosen host hangs.
+If neither link then has a frame for 8 s, the client now dials again after 1 to 4 s, at most twice. With the `nginx.conf` of 0.4.0, which has no checks, and one of two gateways paused, 6 of the 12 affected clients needed over 40 s before, and 2 after, in one run each.
+A pool that is silent as a whole gets three dials from such a client in place of one. `TestCongestionEnds` passed behind nginx with a queue of 100 ms, where 95% were served after 97 s.
+A balancer that passes TCP through stalls the handshake as a congestion does, and a browser shows no handshake, so both cases remain.
+
 **Cost.** One small request after a late reply. A first login that takes over 2 s causes one fetch of the directory, of at most 0.9 s, before its speculative dial.
 
 **Tests.** `TestOneLateReplyDoesNotBlockALaterFailover` and `TestFirstLoginLeavesAHungAddress`.
-`TestBalancerKeepsAClientOnItsHungGateway` is an expected failure for what remains.
+`TestClientLeavesAHungGatewayBehindATLSBalancer` and `TestHungPoolBehindATLSBalancerCausesFewDials` cover the prompt handshake.
+`TestBalancerKeepsAClientOnItsHungGateway`, whose balancer now passes TCP through, is an expected failure for what remains.
 
 **A regression of this fix.** The fetch of the directory before a speculative first login also ran in pages. Behind a balancer, the directory gave that balancer another name. The browser then queued the
 second dial behind the stalled one, which is closed only for a dial to the same URL, and the login took over 20 s. `TestOtherHostsServeABrowser` failed 9 of 9 runs. Pages no longer make that fetch.
