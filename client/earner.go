@@ -23,7 +23,7 @@ type earner struct {
 	redeemer *redeemer
 	handles  handleList
 	payees   []*Payee
-	// hadPayee is true once any payer has reached this process.
+	// hadPayee is true if a payer has reached this process since the last retirement of the handles.
 	hadPayee bool
 	// retiring is true while a protocol.RetireHandles has no outcome.
 	retiring bool

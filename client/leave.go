@@ -12,7 +12,7 @@ func (c *Client) EndPairs() {
 	}
 	now := time.Now()
 	c.closePairs(now, false)
-	c.closing, c.earner.hadPayee = false, false
+	c.closing = false
 	c.earner.renewHandle(now)
 	c.schedule(now)
 }

@@ -63,11 +63,11 @@ func (c *claim) isCancellation() bool { return c.source == SourcePayer && c.rede
 // retireHandles lets payers free the chains that they opened for this process and that
 // it will never see. A viewer that has offered no upload has none.
 func (c *Client) retireHandles(now time.Time) {
-	if !c.earner.hadPayee && c.swarm.published.SpareKbps == 0 || c.connection.link == nil {
+	if !c.earner.hadPayee && !c.swarm.hasOfferedUpload || c.connection.link == nil {
 		return
 	}
 	if retirement := c.earner.retireHandles(); retirement != nil {
-		c.earner.retiring = true
+		c.earner.retiring, c.earner.hadPayee, c.swarm.hasOfferedUpload = true, false, false
 		// One attempt is enough for a message whose loss only delays a refund.
 		c.requests.startRequest(now, retirement, new(protocol.HandlesRetired), func(Timing, *Error) { c.earner.retiring = false }).once = true
 	}

@@ -202,3 +202,22 @@ func TestRefusedLoginIsReportedOnce(t *testing.T) {
 		requireCode(t, <-refusals, CodeUnauthenticated)
 	})
 }
+
+// A payer may have opened a chain for the uploader until the tracker had its withdrawal.
+func TestUploaderRetiresItsHandleAfterItsWithdrawal(t *testing.T) {
+	for _, spareKbps := range []uint32{0, 1000} {
+		runSimulated(t, func(t *testing.T, f *fixture) {
+			uploader := f.startClient("uploader")
+			for _, announce := range []Announce{{Title: "title", SpareKbps: spareKbps}, {}} {
+				testutil.RequireNoError(t, uploader.Announce(announce))
+				advanceTime(2 * withdrawalDelay)
+			}
+			f.takeFrames("uploader")
+			testutil.RequireNoError(t, uploader.Close(t.Context()))
+			hasRetired := slices.ContainsFunc(f.takeFrames("uploader"), func(frame fakeservice.Frame) bool {
+				return slices.Contains(frame.ListTypes(), protocol.TypeRetireHandles)
+			})
+			testutil.RequireEqual(t, "the handle is retired", hasRetired, spareKbps > 0)
+		})
+	}
+}

@@ -20,7 +20,9 @@ type swarm struct {
 	env *environment
 	// announce is the latest announcement, and published the one that the tracker has.
 	announce, published timedAnnounce
-	announceChanged     bool
+	// hasOfferedUpload is true if the tracker has had spare capacity since the last retirement of the handles.
+	hasOfferedUpload bool
+	announceChanged  bool
 	// announceDeadline is zero if the change only accompanies other messages.
 	announceDeadline time.Time
 	findingPeers     bool
@@ -184,7 +186,7 @@ func (s *swarm) appendMessages(frame []byte, nonce payword.Nonce, now time.Time)
 		s.tickets.recordAnnounce(&s.announce.Announce, s.announce.Title != s.published.Title, now)
 		s.published = timedAnnounce{s.announce.Announce, now}
 		s.published.Position = s.announce.extrapolatePosition(now)
-		s.published.Nonce = nonce
+		s.published.Nonce, s.hasOfferedUpload = nonce, s.hasOfferedUpload || s.published.SpareKbps > 0
 		s.announceChanged, s.announceDeadline = false, time.Time{}
 		frame = protocol.AppendMessage(frame, 0, &s.published.Announce)
 	}
