@@ -386,3 +386,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K240: the manual's rolling restart stopped every host of the pool](K240-rolling-restart-of-the-pool.md)
 - [K241: an uploader that closed in order left a joiner's escrow locked](K241-handle-not-retired.md)
 - [K228: the statistics miss the ledger by a token that was in transit](K228-token-in-transit.md)
+- [K244: a rebuilt replica stored an erased name again](K244-rebuilt-replica-stores-erased-name.md)

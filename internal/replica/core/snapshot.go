@@ -26,7 +26,8 @@ const (
 
 type snapshotProgress struct {
 	// previousIndex is the index of the snapshot before the current one. A
-	// leader keeps the log from there on while a follower lags.
+	// leader keeps the log from there on while a follower lags. It is at least 1, so that an
+	// empty replica gets the snapshot, and no entry that a purge has removed from the disk.
 	previousIndex uint64
 	// incoming is the snapshot that Raft is being offered.
 	incoming Snapshot
@@ -129,7 +130,7 @@ func (r *replica) saveSnapshot() {
 			r.core.host.RemoveSnapshot(file)
 		default:
 			r.state.Snapshot = Snapshot{Position: position, File: file}
-			r.snapshots.previousIndex, r.snapshots.replaceFile = previous.Index, false
+			r.snapshots.previousIndex, r.snapshots.replaceFile = max(previous.Index, 1), false
 			r.group.persist(nil)
 			r.group.removeSnapshotAfterSync(previous.File)
 		}

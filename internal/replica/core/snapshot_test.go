@@ -4,6 +4,8 @@ import (
 	"errors"
 	"strings"
 	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
 )
 
 // snapshotHost ends each SaveSnapshot with saveErr.
@@ -35,5 +37,24 @@ func TestLogIsBoundedWhileSnapshotsFail(t *testing.T) {
 	h.advanceTicks(2 * snapshotRetryTicks)
 	if err := h.core.Propose(0, Proposal{Data: make([]byte, entrySize)}); err != nil {
 		t.Errorf("a proposal after a saved snapshot returned %v", err)
+	}
+}
+
+// A broker that has counted an erasure before it got the replica would not purge the entries again.
+func TestEmptyReplicaCannotReplayTheLogBeforeAPurge(t *testing.T) {
+	h := &snapshotHost{manualHost: startLeader(t, false)}
+	h.core.host = h
+	r := h.core.groups[0].replica
+	// Node 2 stays silent, so the leader keeps entries for it.
+	h.receiveRaftMessage(3, raftMessage{messageType: pb.MsgAppResp, term: 2, index: r.log.lastIndex()})
+	h.advanceTicks(1)
+	h.core.RequireSnapshots([]uint64{r.log.lastIndex()})
+	h.advanceTicks(2)
+	r.truncateLog()
+	if r.state.Snapshot.Index == 0 || r.leadership == nil {
+		t.Fatalf("the replica has the snapshot %+v, and leads: %t", r.state.Snapshot, r.leadership != nil)
+	}
+	if r.log.base.Index == 0 {
+		t.Error("the log still starts at the first entry")
 	}
 }
