@@ -14,8 +14,9 @@ although its bill amount is 0. In the same way, 90% of an expiring gift outlives
 | Let earnings from a gift expire with it | It takes acknowledged credit from an honest uploader |
 | Refuse earnings that come back to their payer | A third account defeats it, and honest peers do pay each other |
 
-A second look at the cap by a set bill amount confirmed its row: the tester's script sets none, so it would still pay 81%. No rule of the ledger can close this, because two honest neighbours
-who serve each other send exactly the same requests, and their earnings must pay invoices.
+**No fix exists.** Compare two runs. In one, a subscriber downloads real chunks from a neighbour and later uploads real chunks to that neighbour. In the other, the same two people send the same tokens and no video. Chunks
+travel only between viewers, and every report of them comes from the same two parties, so each broker and gateway receives the same bytes in both runs and must answer alike. In the first run, the earnings must lower the bill, which is what
+uploaders are promised, and the gift that an uploader has earned must not be taken back. So they do in the second. A cap, whether by the bill amount or by an account's own payments, lowers both runs equally, and billing has one already.
 
 Billing already chooses the amount of each row, so it can offer only the part of an invoice that earnings may pay. The fees make each round a loss, and `chunkpay rings` reports such groups.
 

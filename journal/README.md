@@ -387,3 +387,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K241: an uploader that closed in order left a joiner's escrow locked](K241-handle-not-retired.md)
 - [K228: the statistics miss the ledger by a token that was in transit](K228-token-in-transit.md)
 - [K244: a rebuilt replica stored an erased name again](K244-rebuilt-replica-stores-erased-name.md)
+- [K242: A restore's refund of deposits counted as earnings](K242-restore-refund-becomes-earnings.md)
+- [K243: The chargeback of a top-up from 0.4 took allowance that was corrected before it](K243-top-up-assumes-corrected-allowance.md)

@@ -139,6 +139,11 @@ func (s *Shard) deductCorrections(row *accountRow, record *depositRecord, amount
 			taken := min(overlap, lot.taken-later.deducted)
 			// What a top-up has assumed stays with the correction, for the chargeback of that top-up, and so is still unmatched.
 			deducted := min(taken, amount-assumed)
+			if taken > deducted && s.version >= op.Version4 {
+				// The correction may precede that top-up. See deductEarlierCorrections.
+				kept := s.assumedAllowances.ensureValue(&s.versions, &lotRow.key)
+				*kept = min(*kept+taken-deducted, lot.taken)
+			}
 			later.depositsLeft, later.deducted = max(0, later.depositsLeft-unmatched), later.deducted+deducted
 			amount, unmatched = amount-deducted, max(assumed, unmatched-overlap)
 			releases = append(releases, release{lotRow, overlap - taken})
@@ -161,6 +166,11 @@ func (s *Shard) listLaterCorrections(row *accountRow, record *depositRecord) []*
 	if s.version >= op.Version4 {
 		count += (list.count - count) &^ math.MaxUint8
 	}
+	return s.listCorrections(list, count)
+}
+
+// listCorrections returns the last count corrections of list for writing, oldest first.
+func (s *Shard) listCorrections(list correctionList, count uint32) []*correction {
 	corrections := make([]*correction, count)
 	number := list.lastNumber
 	for index := range slices.Backward(corrections) {

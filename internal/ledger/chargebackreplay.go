@@ -15,6 +15,8 @@ type unrecordedDeposit struct {
 	// amount is at least what the deposit added to the start of the history, or had paid for by
 	// then. At most unusedLimit of it was unused, or up to unusedMargin more.
 	amount, unusedLimit, unusedMargin int64
+	// mayBeCorrected is the part of amount that a correction has taken, if the account was in debt then.
+	mayBeCorrected int64
 	// shortfall may belong to amount too.
 	shortfall int64
 }
@@ -61,7 +63,8 @@ func (h *loadedHistory) omitDeposit(step *timelineStep) (amount, shortfall int64
 		unused = min(known.amount-overlap, known.unusedLimit+known.unusedMargin, h.baseDeposits)
 		doubtful = max(0, unused-known.unusedLimit)
 		h.droppedOverlap, h.baseDeposits = h.droppedOverlap-overlap, h.baseDeposits-unused
-		amount, shortfall = known.amount-overlap-unused, known.shortfall+overlap
+		corrected := min(known.amount-overlap-unused, known.mayBeCorrected)
+		amount, shortfall = known.amount-overlap-unused-corrected, known.shortfall+overlap+corrected
 	}
 	after := h.replayRecords()
 	fall := before.computeFall(after)
@@ -81,7 +84,7 @@ func (h *loadedHistory) omitDeposit(step *timelineStep) (amount, shortfall int64
 func (s *Shard) deductEarlierLists(row *accountRow, record *depositRecord, reference Reference) unrecordedDeposit {
 	amount, assumed, unusedLimit, unusedMargin := record.credited, int64(0), int64(math.MaxInt64), int64(0)
 	if record.class == payword.Allowance {
-		amount += s.readAssumedAllowance(row, reference)
+		amount += s.deductEarlierCorrections(row, record, s.readAssumedAllowance(row, reference))
 		mayLackTopUps := s.mayLackLaterTopUps(row, reference)
 		var rest int64
 		rest, unusedLimit = s.deductLaterTopUps(row, reference, amount)
@@ -96,7 +99,37 @@ func (s *Shard) deductEarlierLists(row *accountRow, record *depositRecord, refer
 	deducted := amount - rest
 	return unrecordedDeposit{
 		amount: amount - assumed - deducted - released, unusedLimit: unusedLimit, unusedMargin: unusedMargin, shortfall: min(assumed, deducted),
+		mayBeCorrected: s.computeCorrectionsInDebt(row, record),
 	}
+}
+
+// deductEarlierCorrections returns assumed, which the top-up of record has from earlier deposits, less what corrections had taken of those before the top-up.
+func (s *Shard) deductEarlierCorrections(row *accountRow, record *depositRecord, assumed int64) int64 {
+	list := s.readCorrectionList(row)
+	for _, earlier := range s.listCorrections(list, list.count)[:int(list.count)-len(s.listLaterCorrections(row, record))] {
+		lotRow := s.lots.readRow(earlier.lotIndex)
+		if index, found := s.assumedAllowances.findRow(&lotRow.key); found {
+			kept := &s.assumedAllowances.editRow(&s.versions, index).value
+			part := min(assumed, *kept, lotRow.value.taken-earlier.deducted)
+			assumed, *kept, earlier.deducted = assumed-part, *kept-part, earlier.deducted+part
+		}
+	}
+	return assumed
+}
+
+// computeCorrectionsInDebt returns the most that the corrections after the cash deposit of record can have taken of it, beyond what deductCorrections finds.
+// During a debt, correction.depositsLeft included the escrow of another deposit that had been charged back. Nothing says whether there was such a debt.
+func (s *Shard) computeCorrectionsInDebt(row *accountRow, record *depositRecord) (sum int64) {
+	if record.class != payword.Cash || s.totals.DebtIncurred == 0 {
+		return 0
+	}
+	for _, later := range s.listLaterCorrections(row, record) {
+		if lot := &s.lots.readRow(later.lotIndex).value; lot.class == record.class {
+			sum += lot.taken + lot.remaining - later.deducted
+		}
+	}
+	extension := s.ensureExtension(&row.value)
+	return max(0, min(sum, extension.disputable[0]+extension.disputable[1]-record.credited))
 }
 
 // computeUnusedMargin returns the most that earlier chargebacks have matched with the corrections after the deposit of record.

@@ -81,3 +81,48 @@ func TestChargebacksAfterAnUpgradeTakeNoMoreThanTheDeposits(t *testing.T) {
 		f.expectBalanced()
 	}
 }
+
+// correctAtVersion3 deposits 800, 1200 and 400, charges the second back, corrects 400 and uses 800. It returns the chargeback of the third deposit.
+// With hasDebt, the use comes first, and the second deposit is in escrow until after the correction.
+func correctAtVersion3(a *oracleAccount, hasDebt bool) *op.ChargeBack {
+	if a.fundAccount(a.account, payword.Cash, 800); hasDebt {
+		a.redeemChain(a.escrowAmount(800, 1), 1, true)
+	}
+	first, second := a.depositDisputable(payword.Cash, 1200), a.depositDisputable(payword.Cash, 400)
+	var terms payword.Terms
+	if hasDebt {
+		terms = a.escrowAmount(1200, 1)
+	}
+	a.applyOperation(first)
+	if a.adjustDeposits(payword.Cash, -400); hasDebt {
+		a.redeemChain(terms, 0, true)
+	} else {
+		a.redeemChain(a.escrowAmount(800, 1), 1, true)
+	}
+	return second
+}
+
+func TestChargebackTakesNothingThatVersion3CorrectedInDebt(t *testing.T) {
+	f := newFixture(t, 1)
+	f.applyBatch(0, func(b *Batch) { b.Append(&op.Upgrade{Version: op.Version3}) })
+	a := newOracleAccount(f, 0)
+	chargeback := correctAtVersion3(a, true)
+	f.upgradeShards()
+	a.expectReclaim(chargeback, 0, op.Reclaim{Shortfall: 400})
+	expectEqual(t, "balance", a.getBalance(a.account), protocol.Balance{})
+}
+
+// The second top-up finds only the adjustment, although its list suggests that it found the first top-up.
+func TestTopUpAssumesNothingThatVersion3CorrectedBeforeIt(t *testing.T) {
+	f := newFixture(t, 1)
+	f.applyBatch(0, func(b *Batch) { b.Append(&op.Upgrade{Version: op.Version3}) })
+	a := newOracleAccount(f, 0)
+	first := a.depositDisputable(payword.Allowance, 100)
+	a.adjustDeposits(payword.Allowance, -100)
+	a.adjustDeposits(payword.Allowance, 100)
+	second := a.depositDisputable(payword.Allowance, 100)
+	f.upgradeShards()
+	a.applyOperation(first)
+	a.applyOperation(second)
+	expectEqual(t, "balance", a.getBalance(a.account), protocol.Balance{Allowance: 100})
+}

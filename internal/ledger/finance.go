@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"math"
+
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
@@ -82,7 +84,7 @@ func (s *Shard) appendCorrection(reference Reference, added lot, level int64, co
 	row, t := s.ensureTimeline(added.accountIndex)
 	step := timelineStep{kind: stepAdjustment, class: added.class, isRecorded: s.needsBillingHistory(&row.value, added.class)}
 	if added.cause == causeLowering {
-		step.kind, step.level, step.found = stepLowering, level, s.computeRetainedAllowance(row)
+		step.kind, step.level, step.found = stepLowering, min(level, math.MaxInt64/2), s.computeRetainedAllowance(row)
 	}
 	added.remaining = computeAmount(step.found)
 	step.amount, step.lotNumber = added.remaining, s.storeLot(reference, added)

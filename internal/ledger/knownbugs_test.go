@@ -86,23 +86,25 @@ func TestChargebackOfADepositFromVersion3IsExactInBothOrders(t *testing.T) {
 	testutil.ExpectBug(t, "K145", violation)
 }
 
-func compareTotal(a *oracleAccount, expected int64) error {
-	if balance := a.getBalance(a.account); computeTotal(balance)+balance.Promo != expected {
-		return fmt.Errorf("balance is %+v, expected a total of %d", balance, expected)
+// Two accounts exchange their histories, which leaves version 3 in the same state. Only the history with debt has corrected the second deposit.
+func TestChargebackAfterACorrectionAtVersion3IsExactWithAndWithoutDebt(t *testing.T) {
+	var violation error
+	var hashes []uint64
+	for _, debtorIndex := range []int{0, 1} {
+		f := newFixture(t, 1)
+		f.applyBatch(0, func(b *Batch) { b.Append(&op.Upgrade{Version: op.Version3}) })
+		var chargebacks []*op.ChargeBack
+		for index := range 2 {
+			chargebacks = append(chargebacks, correctAtVersion3(newOracleAccount(f, 0), index == debtorIndex))
+		}
+		f.applyBatch(0, func(b *Batch) { b.Append(&op.StartGeneration{Generation: 1}) })
+		f.shards[0].historyHash = 0
+		hashes = append(hashes, hashShard(f.shards[0]))
+		f.upgradeShards()
+		if taken := f.applyOperation(chargebacks[1-debtorIndex]).Amount; taken != 400 {
+			violation = fmt.Errorf("the chargeback of a used deposit took %d, expected 400", taken)
+		}
 	}
-	return nil
-}
-
-func TestChargebackTakesNothingThatVersion3CorrectedInDebt(t *testing.T) {
-	f := newFixture(t, 1)
-	f.applyBatch(0, func(b *Batch) { b.Append(&op.Upgrade{Version: op.Version3}) })
-	a := newOracleAccount(f, 0)
-	first, second := a.depositDisputable(payword.Cash, 1200), a.depositDisputable(payword.Cash, 400)
-	terms := a.escrowAmount(1200, 1)
-	a.applyOperation(first)
-	a.adjustDeposits(payword.Cash, -400)
-	a.redeemChain(terms, 0, true)
-	f.upgradeShards()
-	a.applyOperation(second)
-	testutil.ExpectBug(t, "K215", compareTotal(a, 0))
+	expectEqual(t, "hash of the state with exchanged histories", hashes[1], hashes[0])
+	testutil.ExpectBug(t, "K215", violation)
 }

@@ -246,3 +246,10 @@ func TestCashThatACorrectionOrAChargebackWillTakeCannotBeSpent(t *testing.T) {
 		expectEqual(t, "balance", a.getBalance(a.account), protocol.Balance{})
 	}
 }
+
+func compareTotal(a *oracleAccount, expected int64) error {
+	if balance := a.getBalance(a.account); computeTotal(balance)+balance.Promo != expected {
+		return fmt.Errorf("balance is %+v, expected a total of %d", balance, expected)
+	}
+	return nil
+}

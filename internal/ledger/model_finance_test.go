@@ -27,17 +27,17 @@ type financeModel struct {
 	isCash, precedesVersion4 map[Reference]bool
 	// earlierTopUps has the references of each account's top-ups before op.Version4, in order.
 	earlierTopUps map[payword.AccountID][]Reference
-	// exchanged bounds what a chargeback at op.Version3 can take twice, by paying for cash with allowance.
+	// exchanged is what an earlier version has taken from one class of an account for credit of the other in escrow.
 	exchanged map[*modelAccount]int64
-	// hasVersion3Chargeback has the accounts to which exchanged applies.
-	hasVersion3Chargeback map[*modelAccount]bool
+	// versions has the version of the shard at each of reclaims.
+	versions map[op.Operation]uint16
 }
 
 func (s *simulation) startFinanceModel() {
 	s.finance = financeModel{
 		holdings: map[payword.AccountID]*ClassAmounts{}, movements: map[payword.AccountID]*movementList{}, expiring: map[Reference]*op.DepositExpiring{},
 		isCash: map[Reference]bool{}, precedesVersion4: map[Reference]bool{},
-		earlierTopUps: map[payword.AccountID][]Reference{}, exchanged: map[*modelAccount]int64{}, hasVersion3Chargeback: map[*modelAccount]bool{},
+		earlierTopUps: map[payword.AccountID][]Reference{}, exchanged: map[*modelAccount]int64{}, versions: map[op.Operation]uint16{},
 	}
 	for id := range s.accounts {
 		s.finance.holdings[id], s.finance.movements[id] = new(ClassAmounts), newMovementList()
@@ -72,8 +72,13 @@ func (s *simulation) checkEvent(event *Event) {
 	event.ApplyTo(&change)
 	amount := change.Allowance + change.Promo + change.Cash + change.Escrow
 	*s.finance.holdings[event.Account].Of(class) += amount
-	if class == payword.Allowance && (event.Kind == EventDebtRepaid || event.Kind == EventChargedBack && s.finance.isCash[event.Reference]) {
-		s.finance.exchanged[s.accounts[event.Account]] += min(event.Amount, s.finance.holdings[event.Account].Cash)
+	version := s.shards[s.findShard(event.Account)].version
+	isCashChargeback := s.finance.isCash[event.Reference]
+	switch holdings := s.finance.holdings[event.Account]; {
+	case version < op.Version4 && class == payword.Allowance && (event.Kind == EventDebtRepaid || event.Kind == EventChargedBack && isCashChargeback):
+		s.finance.exchanged[s.accounts[event.Account]] += min(event.Amount, holdings.Cash)
+	case version < op.Version3 && !isCashChargeback && (event.Kind == EventDebtIncurred || event.Kind == EventChargedBack && class == payword.Cash):
+		s.finance.exchanged[s.accounts[event.Account]] += min(event.Amount, holdings.Allowance)
 	}
 	if event.Kind == EventPromoExpired {
 		deposit := s.finance.expiring[event.Reference]
@@ -82,7 +87,7 @@ func (s *simulation) checkEvent(event *Event) {
 		}
 		s.accounts[event.Account].promo += amount
 	}
-	s.finance.movements[event.Account].addEvent(event, class, amount, s.shards[s.findShard(event.Account)].version >= op.Version4)
+	s.finance.movements[event.Account].addEvent(event, class, amount, version >= op.Version4)
 }
 
 func (s *simulation) drawAmount() int64 { return 1 + s.random.Int64N(300_000) }
@@ -112,17 +117,12 @@ func (s *simulation) stepChargeBack() {
 	chargeback := drawElement(s.random, s.finance.chargebacks)
 	s.finance.chargebacks = slices.DeleteFunc(s.finance.chargebacks, func(other *op.ChargeBack) bool { return other == chargeback })
 	s.sendReclaim(chargeback)
-	switch model, version := s.accounts[chargeback.Account], s.shards[s.findShard(chargeback.Account)].version; {
-	case version < op.Version3:
-		model.hasEarlyChargeback = true
-	case version == op.Version3:
-		s.finance.hasVersion3Chargeback[model] = true
-	}
 }
 
 func (s *simulation) sendReclaim(reclaim op.Operation) (isAccepted bool) {
 	if isAccepted = s.sendWrite(reclaim).Code == protocol.CodeOK; isAccepted {
 		s.finance.reclaims = append(s.finance.reclaims, reclaim)
+		s.finance.versions[reclaim] = s.shards[s.findShard(*reclaim.RoutingKey())].version
 	}
 	return isAccepted
 }
@@ -167,11 +167,23 @@ func (s *simulation) stepPayInvoice() {
 	}
 }
 
+// sumEarlierCashCorrections returns what was corrected of the account's cash before op.Version4.
+func (s *simulation) sumEarlierCashCorrections(chargeback *op.ChargeBack) (sum int64) {
+	for _, operation := range s.finance.reclaims {
+		if adjust, isAdjust := operation.(*op.Adjust); isAdjust && adjust.Account == chargeback.Account && adjust.Class == payword.Cash && s.finance.versions[adjust] < op.Version4 {
+			sum -= s.applyRequest(op.Request{Operation: adjust}).Amount
+		}
+	}
+	return sum
+}
+
 // finishReclaims subtracts from the model what each reclaim reports once no escrow is left,
 // and every disputable deposit is charged back.
 func (s *simulation) finishReclaims() {
-	// excused is what chargebacks report as shortfall because op.Version3 has dropped top-ups that followed their deposits.
+	// excused is what chargebacks report as shortfall because op.Version3 has dropped top-ups that followed their deposits, or may have corrected them in debt.
 	reclaimed, excused := map[*modelAccount]int64{}, map[*modelAccount]int64{}
+	// earlyChargebacks and earlyCorrections are what was requested before op.Version3.
+	earlyChargebacks, earlyCorrections := map[*modelAccount]int64{}, map[*modelAccount]int64{}
 	for _, operation := range s.finance.reclaims {
 		result, model, class := s.applyRequest(op.Request{Operation: operation}), s.accounts[*operation.RoutingKey()], payword.Cash
 		var reclaim op.Reclaim
@@ -185,6 +197,8 @@ func (s *simulation) finishReclaims() {
 			topUps := s.finance.earlierTopUps[chargeback.Account]
 			if slices.Contains(topUps[:max(0, len(topUps)-topUpCount)], chargeback.Reference) {
 				excused[model] += reclaim.Shortfall
+			} else if s.finance.isCash[chargeback.Reference] {
+				excused[model] += min(reclaim.Shortfall, s.sumEarlierCashCorrections(chargeback))
 			}
 		}
 		if adjust, isAdjust := operation.(*op.Adjust); isAdjust {
@@ -193,15 +207,19 @@ func (s *simulation) finishReclaims() {
 		}
 		if model.addCredit(class, -result.Amount); class != payword.Promo {
 			reclaimed[model] += result.Amount
+			if _, isChargeback := operation.(*op.ChargeBack); s.finance.versions[operation] < op.Version3 && isChargeback {
+				earlyChargebacks[model] += result.Amount
+			} else if s.finance.versions[operation] < op.Version3 {
+				earlyCorrections[model] += result.Amount
+			}
 		}
 	}
 	for id, model := range s.accounts {
 		testutil.RequireNoError(s.t, s.finance.movements[id].checkEarnings())
-		amount, maximum := reclaimed[model], model.disputable+model.adjustedUp
-		if s.finance.hasVersion3Chargeback[model] {
-			maximum += s.finance.exchanged[model]
-		}
-		if amount+excused[model] < model.disputable || amount > maximum && !model.hasEarlyChargeback {
+		// Earlier versions must replay as released. They could exchange allowance for cash, and before op.Version3 take a deposit twice.
+		excess := s.finance.exchanged[model] + min(earlyChargebacks[model], earlyCorrections[model])
+		amount, maximum := reclaimed[model], model.disputable+model.adjustedUp+excess
+		if amount+excused[model] < model.disputable || amount > maximum {
 			s.t.Errorf("corrections and chargebacks took %d, expected %d to %d", amount, model.disputable, maximum)
 		}
 	}

@@ -32,9 +32,7 @@ type modelAccount struct {
 	modelBalance
 	// These are sums over cash and allowance.
 	invoiced, disputable, adjustedUp int64
-	// hasEarlyChargeback is set by a chargeback before op.Version4, which may overlap a correction.
-	hasEarlyChargeback bool
-	isFrozen           bool
+	isFrozen                         bool
 	// name is that in the export of bill credits.
 	name             string
 	qualityExpiresAt int64

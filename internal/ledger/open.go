@@ -242,6 +242,10 @@ func (s *Shard) settleChain(payeeShard uint16, issued *issuedChains, sequence ui
 	consumed := int64(tokenCount) * int64(record.price)
 	refund := record.value() - consumed
 	row := s.accounts.editRow(&s.versions, record.payerIndex)
+	var usedEarnings int64
+	if s.retainsOutbox {
+		usedEarnings = s.measureUsedEarnings(row, record.class)
+	}
 	row.value.removeEscrow(&record)
 	*s.totals.Settled.Of(record.class) += consumed
 	counterpart := &s.counterparts[payeeShard]
@@ -253,7 +257,7 @@ func (s *Shard) settleChain(payeeShard uint16, issued *issuedChains, sequence ui
 	activity.Paid, activity.Refunded = consumed, refund
 	if s.chainObserver != nil {
 		s.emitEvent(s.chainObserver, Event{
-			Kind: EventSettled, Account: row.key, Class: record.class, Amount: consumed, Refund: refund, price: record.price,
+			Kind: EventSettled, Account: row.key, Class: record.class, Amount: consumed, Refund: refund, price: record.price, usedEarnings: usedEarnings,
 			Chain: s.identifyIssued(payeeShard, issued, sequence),
 		})
 	}

@@ -124,9 +124,29 @@ func (s *Shard) reduceSettlement(event *Event, tokenCount uint16) (refund int64)
 	payerIndex, payer := s.ensureAccount(&event.Account)
 	s.lockWithScratch()
 	defer s.unlockWithScratch()
+	s.entry.wallMillis = s.wallMillis
 	activity := s.addActivity(payerIndex)
 	activity.Paid, activity.Refunded = -refund, refund
 	s.emitEvent(s.chainObserver, Event{Kind: EventSettled, Account: event.Account, Class: event.Class, Amount: -refund, Refund: refund, Chain: event.Chain})
-	s.addEarnings(payer, event.Class, refund)
+	// An account uses its earnings last, so the refund first replaces those that it has used since.
+	earnings := min(refund, max(0, s.measureUsedEarnings(payer, event.Class)-event.usedEarnings))
+	if s.addEarnings(payer, event.Class, earnings); refund > earnings {
+		s.addDeposit(payerIndex, timelineStep{kind: stepDeposit, class: event.Class, amount: refund - earnings})
+	}
 	return refund
+}
+
+// measureUsedEarnings returns all that the account has earned, less the earnings that it holds in class with its escrow. For allowance, it returns 0.
+func (s *Shard) measureUsedEarnings(row *accountRow, class payword.Class) int64 {
+	account := &row.value
+	switch {
+	case class == payword.Allowance || account.earned == 0:
+		return 0
+	case account.flags&flagHasTimeline != 0:
+		return account.earned - *s.replayTimeline(row, s.timelines[row.key], nil).account.earnings.Of(class)
+	case account.flags&flagHasFunds == 0:
+		return account.earned - new(funds).getHoldings(account, class)
+	}
+	funds := s.editFunds(row)
+	return account.earned - funds.getHoldings(account, class) + funds.getDeposits(account, class)
 }

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/novellastream/chunkpay/internal/base/codec"
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -71,5 +73,40 @@ func TestRestoreIDCoversTheGenerationsUpToTheNextRestore(t *testing.T) {
 	restoreShard(t, loaded, encodeSnapshot(t, f.shards[0].Snapshot()))
 	for generation, expected := range []RestoreID{{}, {}, {1}, {1}, {2}, {2}} {
 		expectEqual(t, fmt.Sprint("ID of generation ", generation), loaded.FindRestoreID(uint16(generation)), expected)
+	}
+}
+
+// The payer has deposited 1000 and earned 900. The payee's shard loses the redemption, and the restore refunds it.
+func TestRefundOfARestoreReturnsToTheDepositsOrEarningsThatPaid(t *testing.T) {
+	for _, testCase := range []struct {
+		class              payword.Class
+		laterUse, deposits int64
+		hasTimeline        bool
+	}{
+		{payword.Cash, 0, 1000, false}, {payword.Promo, 0, 1000, false}, {payword.Cash, 300, 700, false}, {payword.Cash, 0, 1001, true},
+	} {
+		d := newEarningDevice(t, testCase.class)
+		d.fundAccount(payer, testCase.class, 1000)
+		d.tariff.Price = 1200
+		terms, payerShard, payeeShard := d.openChain(payee, 1), d.shards[d.findShard(payer)], d.shards[d.findShard(payee)]
+		if d.tariff.Price = 100; testCase.hasTimeline {
+			d.openChain(payee, 1)
+			d.fundAccount(payer, testCase.class, 1)
+		}
+		beforeRedemption, reconciler := encodeSnapshot(t, payeeShard.Snapshot()), NewReconciler(d.shards)
+		d.redeemChain(terms, 1, true)
+		message, _ := payeeShard.AppendSettlement(nil, payerShard.id, Cursor{})
+		restoreShard(t, payeeShard, beforeRedemption)
+		testutil.RequireNoError(t, reconciler.ApplyUnmatched(payerShard, func() error {
+			if d.applyBatch(payerShard.id, func(b *Batch) { b.Append(&op.Deliver{Message: message}) }); testCase.laterUse > 0 {
+				d.spendCash(protocol.PurposeQuality, testCase.laterUse)
+			}
+			return nil
+		}))
+		expectEqual(t, "refunded credit", reconciler.Reconcile().RefundedCredit, 1200)
+		var reclaim op.Reclaim
+		result := d.applyOperation(&op.Adjust{Account: payer, Reference: d.makeReference(), Amount: -5000, Class: testCase.class})
+		testutil.RequireNoError(t, codec.Decode(result.Record, &reclaim))
+		expectEqual(t, fmt.Sprintf("deposits with %+v", testCase), reclaim.Pending-result.Amount, testCase.deposits)
 	}
 }

@@ -122,7 +122,8 @@ type state struct {
 	corrections     table[correction]
 	writes          recentTable[writeGroup]
 	restores        []restore
-	// topUpLists and assumedAllowances are empty before op.Version3 too.
+	// topUpLists and assumedAllowances are empty before op.Version3 too. From op.Version4, assumedAllowances also has, by
+	// the Reference of a correction, its part that a top-up may have assumed.
 	topUpLists        keyedTable[topUpList]
 	assumedAllowances keyedTable[int64]
 	// appliedWrites and refusedWrites are empty before op.Version4.

@@ -65,7 +65,7 @@ func (s *timelineStep) transcode(c *codec.Codec) {
 	c.Fields(16).Uint8((*uint8)(&s.kind)).Uint8((*uint8)(&s.class)).Uint16(&s.day).Uint32(&s.lotNumber).Uint64(&s.fingerprint).End()
 	c.Bool(&s.isRecorded)
 	c.Bool(&s.precedesVersion4)
-	transcodeNumbers(c, &s.amount, &s.level, &s.found, &s.taken, &s.deposit.amount, &s.deposit.unusedLimit, &s.deposit.unusedMargin, &s.deposit.shortfall)
+	transcodeNumbers(c, &s.amount, &s.level, &s.found, &s.taken, &s.deposit.amount, &s.deposit.unusedLimit, &s.deposit.unusedMargin, &s.deposit.mayBeCorrected, &s.deposit.shortfall)
 }
 
 // checkTimelineStructure verifies that exactly the accounts with flagHasTimeline have one, and its references to lots.

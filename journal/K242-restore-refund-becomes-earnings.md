@@ -1,0 +1,12 @@
+# K242: A restore's refund of deposits counted as earnings
+
+**Found by** a model, as a lead from reading the code. A unit test confirmed it; it was not shown on real processes.
+
+**Symptom.** If the payee's shard has lost a redemption that the payer's shard has settled, a restore refunds it. For a payer that had ever earned, or had used promo, the refund was earnings even if deposits had paid. It could pay an invoice, and a correction missed it.
+
+**Cause.** The settlement had lowered the counter of deposits, and the refund raised only the balance.
+
+**Fix.** An account uses its earnings last. The refund therefore first replaces the earnings that were used since just before the settlement, and the rest is a deposit. Calling all of it a deposit would let a correction take earnings.
+The part of a gift returns without its expiry, as before.
+
+**Test.** `TestRefundOfARestoreReturnsToTheDepositsOrEarningsThatPaid`.
