@@ -11,7 +11,7 @@ of a bill credit therefore had `id:…` for the account.
 between summaries is 2 s in place of 5, which narrows the loss in an unplanned restore. The cost is a stop that takes up to a minute under load.
 `TestStoppedBackupHasTheLatestNames` shows it, and the tester's script passes.
 
-## Unfunded credit: no fix exists
+## Unfunded credit: no complete fix exists
 
 If the payee's shard keeps a redemption and the payer's shard loses the chain's open, the accounts hold more than was deposited. There are three ways to balance that:
 
@@ -22,7 +22,7 @@ If the payee's shard keeps a redemption and the payer's shard loses the chain's 
 | Let the platform pay | This is what `restore` does: it takes `unfunded_credit` from the fees, and prints the sum |
 
 A second review by a model checked this. To name the payer in each redemption would cover the testers' case, in which the deposit survives, but not the general one: if the deposit is lost with the open, no debit is funded,
-so either acknowledged credit is reversed or the accounts hold more than the surviving deposits. It would also put the payer into terms that released viewers verify and every payee sees. An override cannot even take the sum from the fees,
+so either acknowledged credit is reversed or the accounts hold more than the surviving deposits. That partial fix is possible, since the terms name the payer, but it was not built: it adds 16 bytes to each claim of 24 in every log, and a debit outside the log to the accounting of deposits, and leaves the bug open. An override cannot even take the sum from the fees,
 because it reconciles nothing while the other shards serve. Its audit reports the sum as `unfunded_credit`.
 
 The writes are gone from every disk and from the archive, which is outside the fault model. The two scripts that expect no such credit still fail, and `TestRestoreLeavesNoCreditWithoutAPayer` is marked as an expected failure.

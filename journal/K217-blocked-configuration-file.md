@@ -4,4 +4,4 @@ A tester, which is a model, found this regression of the fix of [K70](K70-disk-f
 
 Each read from a broker compared the restore with the file's, and once a second that loaded the file under a lock. The gateway now loads it in the background, and uses the last content meanwhile. A new restore thus takes effect up to a second later.
 
-`TestPeekDoesNotWaitForALoad` covers the loading, and the tester's script passes.
+`TestPeekDoesNotWaitForALoad` covers the loading, and `TestGatewayReadsFromBrokersWhileItsConfigurationFileBlocks` its use with real brokers. Both fail if the load blocks. The tester's script passes.

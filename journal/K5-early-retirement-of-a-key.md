@@ -14,6 +14,9 @@ refused until every shard's earliest unsealed epoch has a later deadline, or it 
 The exact alternative was each shard's next sequence for each other shard, which is 65,536 numbers with 256 shards. One number for each shard costs some waiting instead: up to 10 s, rounded up to an epoch.
 A change of the windows can move the current epoch's deadline, so it discards the stored numbers. The ledger's state is unchanged.
 
+A key that release 0.4 has rotated waits one more period of the windows from the upgrade, if any chain is open then. With windows of 17 s in all, a key whose chain had long been sealed was refused for about 25 s.
+That stays: a chain's escrow does not name its key, and 0.4 stored no serving time, so nothing shows that no outage has delayed the seal. The refusal is the safe answer, and `--force` remains for a leaked key.
+
 ## Test
 
 `TestKeyIsNotRetiredWhileAnOutageDelaysItsSeal`, with real processes. The tester's two scripts pass.
