@@ -389,3 +389,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K244: a rebuilt replica stored an erased name again](K244-rebuilt-replica-stores-erased-name.md)
 - [K242: A restore's refund of deposits counted as earnings](K242-restore-refund-becomes-earnings.md)
 - [K243: The chargeback of a top-up from 0.4 took allowance that was corrected before it](K243-top-up-assumes-corrected-allowance.md)
+- [K247: a withdrawn gateway kept a broker's shards away from every viewer](K247-withdrawn-gateway.md)

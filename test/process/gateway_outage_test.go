@@ -49,3 +49,19 @@ func (h *harness) countServedShards() int {
 	metrics := testutil.Must(testutil.FetchText(h.viewerTLS, "https://"+h.Config.Gateways[0].AdminAddress+"/metrics"))
 	return testutil.Must(strconv.Atoi(regexp.MustCompile(`(?m)^chunkpay_gateway_served_shards\S* (\d+)$`).FindStringSubmatch(metrics)[1]))
 }
+
+func TestBrokerThatOnlyAWithdrawnGatewayReachesHandsItsShardsOver(t *testing.T) {
+	t.Parallel()
+	h := startClusterWith(t, cluster.Options{BrokerCount: 3, GatewayCount: 2, Partitionable: true, Configure: func(settings *config.Cluster) { settings.ShardCount = 3 }})
+	countLedShards := func() int { return testutil.Must(h.admin.GetStatus(h.ctx)).Brokers[2].LeaderCount }
+	h.waitUntil("broker 3 leads one shard", func() bool { return countLedShards() == 1 })
+	// Gateway 2 then withdraws, since gateway 1 reaches more shards.
+	testutil.RequireNoError(t, h.Block(cluster.Gateway(2), cluster.Broker(1)))
+	testutil.RequireNoError(t, h.Block(cluster.Gateway(2), cluster.Broker(2)))
+	testutil.RequireNoError(t, h.Block(cluster.Gateway(1), cluster.Broker(3)))
+	h.waitUntil("gateway 1 has lost that shard", func() bool { return h.countServedShards() < 3 })
+	h.waitUntil("gateway 1 reaches every shard", func() bool { return h.countServedShards() == 3 })
+	testutil.RequireNoError(t, h.Heal(cluster.Gateway(2)))
+	testutil.RequireNoError(t, h.Heal(cluster.Gateway(1)))
+	h.waitUntil("broker 3 leads a shard again", func() bool { return countLedShards() > 0 })
+}

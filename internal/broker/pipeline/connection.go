@@ -54,6 +54,8 @@ type connection struct {
 	trackerSession  atomic.Pointer[tracker.Session]
 	// receivedAt is the time from the start of the process to the last packet, if requestsTracker.
 	receivedAt atomic.Int64
+	// withdrawnUntil is maxGatewaySilence after the last wire.PingWithdrawn, on the same scale.
+	withdrawnUntil atomic.Int64
 
 	mutex  sync.Mutex
 	output []byte
@@ -101,13 +103,14 @@ func (p *Pipeline) isReachableByViewers(now time.Time) bool {
 	return now.Sub(processStart)-time.Duration(p.viewerRequestAt.Load()) <= maxViewerSilence && p.HasGateway(now)
 }
 
-// HasGateway reports whether a gateway is connected, accepted and not silent.
+// HasGateway reports whether a gateway is connected, accepted and not silent, and has not withdrawn from its viewers.
 func (p *Pipeline) HasGateway(now time.Time) bool {
 	p.connectionMutex.Lock()
 	defer p.connectionMutex.Unlock()
 	for c := range p.connections {
 		isSilent := c.requestsTracker && now.Sub(processStart)-time.Duration(c.receivedAt.Load()) > maxGatewaySilence
-		if c.kind == kindUndeclared || c.kind == kindGateway && !isSilent && p.acceptsGateways.Load() {
+		isWithdrawn := now.Sub(processStart) < time.Duration(c.withdrawnUntil.Load())
+		if c.kind == kindUndeclared || c.kind == kindGateway && !isSilent && !isWithdrawn && p.acceptsGateways.Load() {
 			return true
 		}
 	}
@@ -183,6 +186,9 @@ func (c *connection) readPackets(reader io.Reader) error {
 				return err
 			}
 		case wire.PacketPing:
+			if string(batch.packet) == wire.PingWithdrawn {
+				c.withdrawnUntil.Store(int64(time.Since(processStart) + maxGatewaySilence))
+			}
 			batch.release()
 			c.sendLeadership()
 		case wire.PacketRequests:

@@ -99,6 +99,7 @@ type Router struct {
 	// flushTimer ends Options.FlushDelay, and sendTimer the wait for the window.
 	flushTimer, sendTimer *time.Timer
 	batchPool             sync.Pool
+	isWithdrawn           atomic.Bool
 
 	// metadataMutex orders the calls of OnMetadata. It is locked before mutex.
 	metadataMutex sync.Mutex

@@ -171,6 +171,9 @@ func (r *Router) sendHeartbeats() {
 	}
 }
 
+// SetWithdrawn decides whether the heartbeats tell the brokers that no new viewer can reach them through this router.
+func (r *Router) SetWithdrawn(isWithdrawn bool) { r.isWithdrawn.Store(isWithdrawn) }
+
 func (c *trackerChannel) checkSilence() {
 	c.eventMutex.Lock()
 	defer c.eventMutex.Unlock()
@@ -184,6 +187,9 @@ func (c *trackerChannel) checkSilence() {
 	case l.tracker != c:
 	case !c.available:
 		l.suspectLocked(time.Now())
+	case l.router.isWithdrawn.Load():
+		l.output = wire.AppendPacket(l.output, wire.PacketPing, []byte(wire.PingWithdrawn))
+		l.wakeWriter()
 	case c.silentCount > 1 || !l.hasWritten:
 		l.output = wire.AppendPacket(l.output, wire.PacketPing, nil)
 		l.wakeWriter()

@@ -32,7 +32,7 @@ const (
 	PacketHello PacketKind = iota + 1
 	// PacketRefusal ends a connection. Its payload is the cause, as text.
 	PacketRefusal
-	// PacketPing has no payload, and asks for a PacketLeadership.
+	// PacketPing asks for a PacketLeadership. Its payload is empty, or PingWithdrawn, which release 0.4.0 ignores.
 	PacketPing
 	// PacketLeadership has one byte per shard: ClaimElected or ClaimHandedOver if the broker
 	// serves the shard, otherwise 0. A broker sends it after every change.
@@ -62,6 +62,9 @@ const (
 	// ClaimHandedOver says that the previous leader was running, and will answer its batches.
 	ClaimHandedOver
 )
+
+// PingWithdrawn is in each heartbeat of a gateway that leaves new viewers to hosts that reach more shards.
+const PingWithdrawn = "\x01"
 
 // HelloRequestsTracker is the flag with which a gateway asks for a broker's tracker.
 const HelloRequestsTracker = 1
