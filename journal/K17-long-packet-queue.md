@@ -67,6 +67,13 @@ The cost is that the origin serves such a viewer for up to 4 minutes more, also 
 **A relapse.** After a restart of all gateways behind a queue of 2 s, the queue filled again in all of 4 runs. In the traced one that was 88 s after saturation, while the estimate of the queue was still ignored, although new connections tolerate no queue.
 It is now ignored for only 30 s. Of four runs with that, one had a relapse. A load of up to 400 disturbed them, and only two reached 99% within the run, after 360 and 390 s, so the gain is not firm.
 
+## The FINs of a killed gateway
+
+A capture of a later restart showed the cause of those relapses. The sockets of the killed processes outlived them with their user timeout of 10 minutes. About 1,150 of their FINs got no answer, probably because the viewers' NAT had forgotten the connection.
+All had started together, so the kernel repeated them in one burst every 16 s. Each burst was 0.4 s of the budget, and it repeatedly cut the admitted share to a few percent.
+The event loop now sets `SO_LINGER` to 0 while it holds a socket, so a crash sends one reset. That costs two system calls for each connection, and a viewer whose reset is lost notices only at its next frame.
+In one run each, the first viewers logged in after 30 s instead of 65 s, and 6,800 after 245 s instead of 290 s. With the fix, the count rose steadily, and reached 99% after 350 s. `TestKilledGatewayResetsItsConnections` fails without it.
+
 ## What remains
 
 The queue still fills, and a wave whose queue fills at its very end would need about 160 s by the figures above. 

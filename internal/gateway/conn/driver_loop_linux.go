@@ -125,6 +125,8 @@ func (d *loopDriver) attach(connection *tlsrecord.Conn, start hub.Upgrade) {
 		_ = unix.Close(s.fd)
 		return
 	}
+	// After a crash, the kernel would repeat the FINs of all sockets together for minutes, and each burst would form a queue.
+	setResetOnClose(s.fd, true)
 	data, records := connection.Detach(&s.session)
 	d.hub.Update(func() {
 		if s.fd >= len(d.streams) {

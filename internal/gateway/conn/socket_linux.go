@@ -14,7 +14,7 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// Like package rawsocket, the next three functions bypass the scheduler, since they never block.
+// Like package rawsocket, the next four functions bypass the scheduler, since they never block.
 
 func closeSocket(fd int) error {
 	_, _, errno := unix.RawSyscall(unix.SYS_CLOSE, uintptr(fd), 0, 0)
@@ -27,6 +27,16 @@ func shutDownSocket(fd int) {
 	_, _, _ = unix.RawSyscall(unix.SYS_SHUTDOWN, uintptr(fd), unix.SHUT_WR, 0)
 	// With MSG_TRUNC, TCP needs no buffer.
 	_, _, _ = unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(fd), 0, math.MaxInt32, unix.MSG_TRUNC|unix.MSG_DONTWAIT, 0, 0)
+}
+
+// setResetOnClose decides whether the end of the descriptor, also by a crash of the process, sends one reset.
+// After a failure, it sends a FIN, which is the default.
+func setResetOnClose(fd int, isEnabled bool) {
+	var linger unix.Linger
+	if isEnabled {
+		linger.Onoff = 1
+	}
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(fd), unix.SOL_SOCKET, unix.SO_LINGER, uintptr(unsafe.Pointer(&linger)), unsafe.Sizeof(linger), 0)
 }
 
 // countUnreadBytes returns 0 after an error.

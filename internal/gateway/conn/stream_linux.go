@@ -156,6 +156,7 @@ func (s *loopStream) SendAndClose(lastData []byte) {
 		// The viewer may be gone, and the kernel would retransmit to it for minutes after the close.
 		_ = rawsocket.SetUserTimeout(s.fd, 0)
 	}
+	setResetOnClose(s.fd, false)
 	s.driver.streams[s.fd], s.queue = nil, nil
 	// Closing also removes the socket from the epoll set, and releases the
 	// descriptor even if it reports an error.
