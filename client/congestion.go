@@ -94,7 +94,10 @@ func (n *connection) paceBacklog(replyTime time.Duration, now time.Time) {
 		if n.link.hasQueueDelay() {
 			n.env.pairing.extendPause(drawJitteredDelay(min(replyTime*queuedPairingPauseFactor, maxQueuedPairingPause), 0), now)
 		}
-		n.env.backlogNotBefore = now.Add(min(2*replyTime, ExchangeInterval))
+		if n.env.backlogNotBefore = now.Add(2 * replyTime); 2*replyTime > ExchangeInterval {
+			// A gateway releases such replies together, so equal pauses would end in one burst.
+			n.env.backlogNotBefore = now.Add(drawJitteredDelay(ExchangeInterval, 0))
+		}
 		n.link.needsProbe, n.link.probeAt = !n.link.hasQueueDelay(), now.Add(drawJitteredDelay(maxProbeDelay, 0))
 	}
 }

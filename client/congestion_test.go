@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"slices"
 	"testing"
 	"time"
 
@@ -143,6 +144,31 @@ func TestBacklogWaitsOnlyWhileCongestionLasts(t *testing.T) {
 			testutil.RequireEqual(t, "type after the probe", frames[1].ListTypes()[0], protocol.TypeAnnounce)
 			testutil.RequireEqual(t, "delay", frames[1].At.Sub(start).Round(time.Second), expectedDelay)
 		})
+	}
+}
+
+func TestLongestPausesOfBacklogsDiffer(t *testing.T) {
+	var delays []time.Duration
+	for range 20 {
+		runSimulated(t, func(t *testing.T, f *fixture) {
+			client := f.startClient("alice", func(config *Config) { config.Dialer = queuedDialer{config.Dialer, time.Second} })
+			f.setDialDelay(time.Hour)
+			f.setReplyDelay(28 * time.Second)
+			requireBalanceRead(t, client)
+			f.takeFrames("alice")
+			start := time.Now()
+			testutil.RequireNoError(t, client.Announce(Announce{Title: "title"}))
+			advanceTime(ExchangeInterval + time.Second)
+			for _, frame := range f.takeFrames("alice") {
+				if slices.Contains(frame.ListTypes(), protocol.TypeAnnounce) {
+					delays = append(delays, frame.At.Sub(start))
+					break
+				}
+			}
+		})
+	}
+	if len(delays) < 20 || slices.Min(delays) < ExchangeInterval/4 || slices.Max(delays)-slices.Min(delays) < ExchangeInterval/4 {
+		t.Errorf("the pauses are %v, expected a spread between a quarter of %v and all of it", delays, ExchangeInterval)
 	}
 }
 

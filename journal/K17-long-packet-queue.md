@@ -74,6 +74,26 @@ All had started together, so the kernel repeated them in one burst every 16 s. E
 The event loop now sets `SO_LINGER` to 0 while it holds a socket, so a crash sends one reset. That costs two system calls for each connection, and a viewer whose reset is lost notices only at its next frame.
 In one run each, the first viewers logged in after 30 s instead of 65 s, and 6,800 after 245 s instead of 290 s. With the fix, the count rose steadily, and reached 99% after 350 s. `TestKilledGatewayResetsItsConnections` fails without it.
 
+## The gateway's own copies
+
+With a queue of 20 s, `TestCongestionEnds` still needed 181 to 188 s for 95% of the connections. A capture of the queue showed why. TCP learns of a queue only from an acknowledgement, so each connection sent its first frame about seven times, and so did the gateway with its reply.
+Replies, their copies and the acknowledgements of both were about half of all packets. Each reply also let its client send the next frame. The queue stayed full or draining for 130 s, and no joiner was admitted meanwhile.
+Linux does not let a socket raise its least timeout above 200 ms. So the gateway now postpones its output until the queue has drained, which then takes 35 s. Each row is one direct run, on a host with a load of 45 to 140.
+
+| Step | 95% connected | 99% connected | Observation |
+| --- | --- | --- | --- |
+| Before | 185 s | 209 s | |
+| Postpone, and release in 16 s | About 150 s | Stopped | The release and a burst of `Ping` messages filled the queue again |
+| Release in 25 s, in place of a `Ping` | About 140 s | Stopped | All backlogs followed 55 s after the release, and filled it again |
+| Also postpone behind any queue of 100 ms for 2 minutes | 57 s | 264 s | Replies stayed late for over 3 minutes, and caused speculative dials. Dropped |
+| That, and a random pause of the backlog | 58 s | 229 s | The same |
+| The random pause without that rule | 105 s | 136 s | |
+| Postpone only for a long queue, without the random pause | Stopped | | The backlogs caused a second collapse, which the postponement met too late |
+
+The final rule has the random pause, starts only for a long queue, and starts again sooner within 2 minutes. Behind a queue of 2 s, a postponement gave the same slow release as behind one of 20 s, although that queue needs none.
+Why the testers' script had taken only 100 to 110 s was not traced. The cost is that a reply can wait at the gateway for up to 2 minutes plus its release, and that each viewer takes about 32 bytes more.
+`TestOutputWaitsForALongQueueAndThenLeavesGradually` and the other tests of its file cover the gateway, and `TestLongestPausesOfBacklogsDiffer` the client.
+
 ## What remains
 
 The queue still fills, and a wave whose queue fills at its very end would need about 160 s by the figures above. 

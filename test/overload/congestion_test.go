@@ -96,11 +96,8 @@ func TestCongestionEnds(t *testing.T) {
 			runVariants(t, func(t *testing.T, f *fixture) {
 				line, faultEnd := f.runCongestion(queueTime, faultStart, 300)
 				testutil.RequireNoError(t, line.findConnectionViolation(faultEnd, 0.99, 300))
-				if queueTime == 20*time.Second {
-					testutil.ExpectBug(t, "K17", line.findConnectionViolation(faultEnd, 0.95, maxSeconds))
-				} else {
-					line.checkRecovery(faultEnd, 0.95, maxSeconds)
-				}
+				testutil.RequireNoError(t, line.findConnectionViolation(faultEnd, 0.95, maxSeconds))
+				line.checkRecovery(faultEnd, 0.95, maxSeconds)
 				line.checkRecovery(faultEnd, 0.99, 300)
 			})
 		})

@@ -85,6 +85,7 @@ type Hub struct {
 	tickets      ticketIssuer
 	sweeper      sweeper
 	prober       latencyProber
+	backpressure backpressure
 
 	closeCounters [closeCauseCount]prometheus.Counter
 }
@@ -98,7 +99,7 @@ func New(options Options) *Hub {
 	h.access = accessPolicy{hub: h, frozenPages: make(map[uint32]frozenPage), continuations: make(map[continuationKey][]payword.AccountID)}
 	h.joins = joinTable{hub: h, byRequestID: make(map[uint32]*join)}
 	h.releases = releaser{hub: h, releasedOpens: make(map[requestKey][]protocol.PeerID)}
-	h.outbox.hub, h.logins.hub, h.swarms.hub, h.searches.hub = h, h, h, h
+	h.outbox.hub, h.logins.hub, h.swarms.hub, h.searches.hub, h.backpressure.hub = h, h, h, h, h
 	h.signals.hub, h.tickets.hub, h.sweeper.hub, h.prober.hub = h, h, h, h
 	for cause, name := range closeCauseNames {
 		h.closeCounters[cause] = h.Metrics.Closes.WithLabelValues(name)
@@ -127,7 +128,7 @@ func (h *Hub) Update(change func()) {
 
 // addViewer initializes v for a new connection. If the hub is closed, it closes v.
 func (h *Hub) addViewer(v *viewer, connection link) {
-	*v = viewer{link: connection, lastReceivedAt: h.now, lastSentAt: h.now}
+	*v = viewer{link: connection, connectedAt: h.now, lastReceivedAt: h.now, lastSentAt: h.now}
 	h.viewers.addViewer(v)
 	if h.closed {
 		h.removeViewer(v, causeShutdown)

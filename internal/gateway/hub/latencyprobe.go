@@ -86,6 +86,8 @@ type latencyProber struct {
 	verdictAt, liveSince time.Duration
 	// isLiveSample is true while only live viewers are probed.
 	isLiveSample bool
+	// hasBothSamples is true if lastState rests on a sample of each kind, so that dead connections are not its cause.
+	hasBothSamples bool
 	// otherState is the result of the previous sample if the two kinds alternate, and else PathUnknown.
 	otherState admission.PathState
 	// deadConnectionsUntil is congestionMemory after a congested sample that has followed a clear one of live viewers.
@@ -98,6 +100,7 @@ type latencyProber struct {
 // SweepPeriod, with isThrottling if the caller needs a prompt verdict. It takes the mutex.
 func (p *latencyProber) probeLatency(isThrottling bool) (state admission.PathState, viewerCount int) {
 	p.hub.Update(func() {
+		p.hub.backpressure.startPeriod()
 		if viewerCount = p.hub.Accounts.CountConnectedAccounts(); viewerCount < minProbedViewerCount {
 			p.discardSample()
 			state, *p = admission.PathClear, latencyProber{hub: p.hub, late: p.late, slow: p.slow, congestedUntil: p.congestedUntil}
@@ -138,6 +141,7 @@ func (p *latencyProber) evaluateSample(now time.Duration) admission.PathState {
 	case excess < clearLateShare:
 		state = admission.PathClear
 	}
+	p.hasBothSamples = p.otherState != admission.PathUnknown
 	state = p.combineSamples(state)
 	if state == admission.PathSaturated {
 		p.recoveringUntil = now + congestionMemory
@@ -230,7 +234,7 @@ func (p *latencyProber) sendProbes(probeCount int) {
 }
 
 func (p *latencyProber) sendProbe(v *viewer) {
-	if v.probed = true; !v.link.sendProbe() {
+	if v.probed, v.probedAt = true, p.hub.now; !v.link.sendProbe() {
 		p.hub.removeViewer(v, CauseWriteFailed)
 	}
 }
@@ -238,6 +242,7 @@ func (p *latencyProber) sendProbe(v *viewer) {
 func (p *latencyProber) receiveProbeReply(v *viewer) {
 	_, isInRound := p.round[v]
 	if v.probed {
+		p.hub.backpressure.recordAnswer(p.hub.now - v.probedAt)
 		// The wait for the event loop is no queue of the network.
 		p.queue.recordAnswer(v, p.hub.now-p.sentAt-v.link.ReadInputAge(), p.hub.now, isInRound)
 	}

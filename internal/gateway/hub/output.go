@@ -97,6 +97,13 @@ func (o *outbox) writeOutput(v *viewer) {
 // replies.
 func (o *outbox) writeCompleteOutput(v *viewer) {
 	if !v.awaitsReplies() {
+		o.writeOrPostponeOutput(v)
+	}
+}
+
+// writeOrPostponeOutput is writeOutput, unless a long queue postpones the output.
+func (o *outbox) writeOrPostponeOutput(v *viewer) {
+	if v.output != nil && !o.hub.backpressure.postponeOutput(v) {
 		o.writeOutput(v)
 	}
 }
@@ -121,6 +128,7 @@ func (o *outbox) mustHoldOutput(v *viewer) bool {
 // briefly wait for further replies.
 func (o *outbox) flushOutput() {
 	o.hub.tickets.flushDueTickets()
+	o.hub.backpressure.releaseDueOutput()
 	held, due := o.dirtyViewers[:0], o.dueViewers[:0]
 	for _, v := range o.dirtyViewers {
 		if v.output != nil && o.mustHoldOutput(v) {
@@ -143,7 +151,7 @@ func (o *outbox) writeOutputs(viewers []*viewer) {
 			viewers[index+1].link.PrefetchWrite()
 			prefetch.Slice(viewers[index+1].output)
 		}
-		o.writeOutput(v)
+		o.writeOrPostponeOutput(v)
 	}
 	clear(viewers)
 	o.dueViewers = viewers

@@ -117,16 +117,16 @@ func (s *sweeper) checkHeartbeat(v *viewer) (delay time.Duration) {
 	if v.closed {
 		return 0
 	}
-	if v.pinged {
-		// A proxy must keep the connection while congestion delays the answer.
+	if v.pinged || v.isPostponed {
+		// A proxy must keep the connection while congestion delays the answer. The release of postponed output replaces a Ping.
 		delay = keepAliveInterval
-	} else if delay = min(v.lastReceivedAt, v.lastSentAt) + s.findHeartbeatInterval() - s.hub.now; delay <= tolerance {
+	} else if delay = max(min(v.lastReceivedAt, v.lastSentAt), v.releasedAt) + s.findHeartbeatInterval() - s.hub.now; delay <= tolerance {
 		v.pinged = true
 		s.hub.outbox.sendMessage(v, 0, &protocol.Ping{})
 		return 0
 	}
 	// In a saturated network every viewer is silent, and keep-alives for all would prolong that.
-	if !v.behindProxy || s.hub.prober.lastState == admission.PathSaturated {
+	if !v.behindProxy || v.isPostponed || s.hub.prober.lastState == admission.PathSaturated {
 		return delay
 	}
 	if keepAliveDelay := max(v.lastReceivedAt, v.lastSentAt, v.keptAliveAt) + keepAliveInterval - s.hub.now; keepAliveDelay > tolerance {

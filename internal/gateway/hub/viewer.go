@@ -48,6 +48,8 @@ type viewer struct {
 	lastReceivedAt, lastSentAt, keptAliveAt time.Duration
 	// heardAt is the time of the login, or of the last frame or answer to a probe since.
 	heardAt time.Duration
+	// probedAt is the time of the last latency probe, and releasedAt that of the end of the last postponement.
+	connectedAt, probedAt, releasedAt time.Duration
 	// holdUntil ends the wait of output for further replies.
 	holdUntil time.Duration
 	// loginExpiresAt and entitlementExpiresAt are in seconds since the Unix epoch.
@@ -68,6 +70,8 @@ type viewer struct {
 	awaitsTicket bool
 	// held is true if a flush has skipped output.
 	held bool
+	// isPostponed is true while the viewer is in hub.backpressure.viewers.
+	isPostponed bool
 	// verifying is true while a Hello is being checked. Later input waits in deferredInput.
 	verifying bool
 	// pinged is true if a Ping has been sent since the last received frame.
