@@ -95,7 +95,8 @@ func TestViewerCannotNameItsSourceBeforeTheFirstLogin(t *testing.T) {
 		waitForClientHello(accepted, true)
 		listener.admitConnection(accepted)
 		// A proxy that does add the address must work without the setting too.
-		response := testutil.Must(http.ReadResponse(bufio.NewReader(proxy), nil))
+		response, err := http.ReadResponse(bufio.NewReader(proxy), nil)
+		testutil.RequireNoError(t, err)
 		response.Body.Close()
 		testutil.RequireEqual(t, "status", response.StatusCode, http.StatusSwitchingProtocols)
 		listener.sources.mutex.Lock()
