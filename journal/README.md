@@ -390,3 +390,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K242: A restore's refund of deposits counted as earnings](K242-restore-refund-becomes-earnings.md)
 - [K243: The chargeback of a top-up from 0.4 took allowance that was corrected before it](K243-top-up-assumes-corrected-allowance.md)
 - [K247: a withdrawn gateway kept a broker's shards away from every viewer](K247-withdrawn-gateway.md)
+- [K245: `seed` deleted its cache if the origin was down at its start](K245-cache-deleted-in-an-outage.md)
+- [K246: `watch` gets no alternate audio from peers](K246-alternate-audio-in-watch.md)

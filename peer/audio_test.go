@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"testing"
 	"testing/fstest"
@@ -123,4 +124,27 @@ func TestAudioWithoutAPlayheadUsesTheVideosPair(t *testing.T) {
 			})
 		})
 	}
+}
+
+// ffmpeg reads the audio and the video of a play time together, and reports no playhead.
+func TestAudioThatIsReadWithItsVideoComesFromAPeer(t *testing.T) {
+	runSwarm(t, func(t *testing.T, s *swarm) {
+		title := buildDubbedTitle(t, time.Second, 0)
+		uploader := s.startViewerOf(title, "uploader", Config{Settings: Settings{UploadBitsPerSecond: fastUpload}})
+		for index := range uint32(120) {
+			uploader.readChunk(0, index)
+			uploader.readChunk(1, index)
+		}
+		time.Sleep(3 * time.Second)
+		downloader := s.startViewerOf(title, "downloader", Config{})
+		for index := range uint32(60) {
+			downloader.readChunk(0, index)
+			if downloader.readChunk(1, index) != SourceOrigin {
+				testutil.ExpectBug(t, "K246", nil)
+			}
+			time.Sleep(time.Second)
+		}
+		testutil.RequireEqual(t, "video from the uploader", downloader.Statistics().PeerBytes > 0, true)
+		testutil.ExpectBug(t, "K246", errors.New("all 60 chunks of audio came from the origin"))
+	})
 }

@@ -43,10 +43,13 @@ var errSeedingStopped = errors.New("the settings do not allow seeding")
 
 // runSeeding fetches one range at a time, until ctx ends.
 func (s *Seeder) runSeeding(ctx context.Context) {
-	s.resumeStoredTitles(ctx)
+	stored := storedTitles{bySlot: slices.Clone(s.config.StoredTitles)}
 	premieres := premiereState{draws: map[string]float64{}}
 	interval, requestAt := minRequestInterval, time.Time{}
 	for ; ctx.Err() == nil; _ = sleep.For(ctx, tickInterval) {
+		if s.resumeStoredTitles(ctx, &stored) {
+			premieres.nextReadAt = time.Time{} // The list says how long to keep the title.
+		}
 		s.placePremieres(ctx, &premieres)
 		if time.Now().Before(requestAt) {
 			continue
@@ -64,20 +67,6 @@ func (s *Seeder) runSeeding(ctx context.Context) {
 		}
 		requestAt = time.Now().Add(interval + rand.N(interval/2))
 		interval = min(2*interval, maxRequestInterval)
-	}
-}
-
-func (s *Seeder) resumeStoredTitles(ctx context.Context) {
-	for slot, title := range s.config.StoredTitles {
-		if title == "" {
-			continue
-		}
-		if h, err := s.startHolding(ctx, slot, title, 0); err == nil {
-			h.peer.StopPlayback()
-		} else if ctx.Err() == nil {
-			s.clearSlot(slot)
-			s.logger.Info("a stored title is dropped", "title", title, "error", err)
-		}
 	}
 }
 

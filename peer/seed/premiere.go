@@ -1,6 +1,7 @@
 package seed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,7 +45,9 @@ type Premiere struct {
 
 // premiereState belongs to the goroutine of runSeeding.
 type premiereState struct {
-	readAt time.Time
+	nextReadAt time.Time
+	// readRetryDelay is the delay before nextReadAt during an outage, or 0.
+	readRetryDelay time.Duration
 	// pending holds the premieres that this device was sampled for and has not fetched.
 	pending []pendingPremiere
 	// listed holds the entries of the last read that were within MaxPremiereLead. Only a changed one is fetched again.
@@ -71,7 +74,7 @@ func (s *Seeder) placePremieres(ctx context.Context, state *premiereState) {
 	if s.config.ListPremieres == nil || !canSeed {
 		return
 	}
-	if time.Since(state.readAt) >= premiereInterval {
+	if !time.Now().Before(state.nextReadAt) {
 		s.selectPremieres(ctx, state)
 	}
 	state.pending = slices.DeleteFunc(state.pending, func(premiere pendingPremiere) bool { return time.Now().After(premiere.ReleaseAt) })
@@ -143,8 +146,13 @@ func (s *Seeder) fetchPremiere(ctx context.Context, h *holding, premiere Premier
 func (s *Seeder) selectPremieres(ctx context.Context, state *premiereState) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	state.readAt = time.Now()
 	premieres, err := s.config.ListPremieres(ctx)
+	if isOutage(err) {
+		state.readRetryDelay = min(max(2*state.readRetryDelay, minRequestInterval), premiereInterval)
+	} else {
+		state.readRetryDelay = 0
+	}
+	state.nextReadAt = time.Now().Add(cmp.Or(state.readRetryDelay, premiereInterval))
 	if err != nil {
 		s.logger.Debug("the premieres were not read", "error", err)
 		return

@@ -3,6 +3,7 @@ package seed
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -71,4 +72,62 @@ func TestSeederFollowsAChangedPremiere(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestStoredTitleSurvivesAnOutageAtTheStart(t *testing.T) {
+	for _, startErr := range []error{manifest.ErrUnavailable, context.DeadlineExceeded, manifest.ErrSignature} {
+		synctest.Test(t, func(t *testing.T) {
+			const outageDuration = time.Hour
+			origin, premiere, startedAt := newCountingOrigin(), newPremiere(), time.Now()
+			// Only a device that already holds the title has it at the release.
+			premiere.ReleaseAt, premiere.Share = startedAt.Add(3*time.Hour), 0
+			var clearCount atomic.Int64
+			seeder := testutil.Must(New(Config{
+				Uplink: new(peer.Uplink), Settings: consent, StoredTitles: []string{"", premiere.Title},
+				ClearSlot: func(int) { clearCount.Add(1) },
+				ListPremieres: func(context.Context) ([]Premiere, error) {
+					if time.Since(startedAt) < outageDuration {
+						return nil, manifest.ErrUnavailable
+					}
+					return []Premiere{premiere}, nil
+				},
+				StartPeer: func(ctx context.Context, _ int, _ string, config peer.Config) (*peer.Peer, error) {
+					if time.Since(startedAt) < outageDuration {
+						return nil, startErr
+					}
+					config.Title = origin.openTitle(ctx)
+					started := testutil.Must(peer.New(config))
+					return started, started.Prefetch(ctx, manifest.ChunkID{}) // It stands for the stored chunks.
+				},
+			}))
+			defer seeder.Abort()
+			time.Sleep(time.Until(premiere.ReleaseAt))
+			isDropped := errors.Is(startErr, manifest.ErrSignature)
+			testutil.RequireEqual(t, "deletion after "+startErr.Error(), clearCount.Load() > 0, isDropped)
+			testutil.RequireEqual(t, "absence after "+startErr.Error(), seeder.Statistics().CacheBytes == 0, isDropped)
+		})
+	}
+}
+
+func TestListOfPremieresIsReadSoonAfterAnOutage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		origin, premiere, startedAt := newCountingOrigin(), newPremiere(), time.Now()
+		premiere.ReleaseAt = startedAt.Add(5 * time.Minute)
+		seeder := testutil.Must(New(Config{
+			Uplink: new(peer.Uplink), Settings: consent,
+			ListPremieres: func(context.Context) ([]Premiere, error) {
+				if time.Since(startedAt) < 3*time.Second {
+					return nil, manifest.ErrUnavailable
+				}
+				return []Premiere{premiere}, nil
+			},
+			StartPeer: func(ctx context.Context, _ int, _ string, config peer.Config) (*peer.Peer, error) {
+				config.Title = origin.openTitle(ctx)
+				return peer.New(config)
+			},
+		}))
+		defer seeder.Abort()
+		time.Sleep(time.Until(premiere.ReleaseAt))
+		testutil.RequireEqual(t, "fetched chunks", origin.chunkCount.Load(), 40)
+	})
 }
