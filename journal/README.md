@@ -392,3 +392,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K247: a withdrawn gateway kept a broker's shards away from every viewer](K247-withdrawn-gateway.md)
 - [K245: `seed` deleted its cache if the origin was down at its start](K245-cache-deleted-in-an-outage.md)
 - [K246: `watch` gets no alternate audio from peers](K246-alternate-audio-in-watch.md)
+- [K248: a premium ladder below the free one stops viewers without premium](K248-premium-below-free.md)
+- [K249: a page does not lock a premium audio rendition](K249-premium-audio.md)
