@@ -22,6 +22,8 @@ A stitched playlist is not verified, so there an unlisted segment causes that re
 A new session would get chunks of the earlier manifest from pending reads, under IDs that now name other bytes, and would start `spent` and its limit from 0. So the page keeps the session for the account, switches its peers off, and plays the rest from the origin.
 That is the cost, besides a wait of up to 5 s for the manifest before the first mismatch is reported. A player that has an init section which the later publication changes still gets `integrity`, since it could not be trusted to decode the later segments.
 
+That wait at first hid a mismatch from the page if the player abandoned its request meanwhile. The loader now reports it.
+
 **A fix that was undone.** Fetching the root with the cache mode `no-cache` made such a title play at once. But the browser then sends `Cache-Control: max-age=0` at every opening, so a CDN that obeys it would pass a premiere's
 whole audience to the origin. `web/test/differential.js` forbids that header, and failed. `no-store` and `reload` send a stronger one, and `only-if-cached` works only on the page's own origin.
 

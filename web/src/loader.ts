@@ -265,11 +265,14 @@ export class TitleLoader {
         this.#publication.hasSegment = true;
         const { manifest } = this;
         const verifying = this.#verifySegment(request, send);
-        await verifying.catch((error: unknown) => {
+        await verifying.catch(async (error: unknown) => {
           const { code } = convertError(error);
           // A stitched playlist is not verified, so it may be of a later publication than the manifest.
           const mayBeLater = code === "integrity" || (code === "not_listed" && this.#options.rewrittenPlaylists);
-          return mayBeLater && waitForRefresh(this.#publication.refreshManifest());
+          if (!mayBeLater || request.signal.aborted) return;
+          await waitForRefresh(this.#publication.refreshManifest());
+          // `load` reports nothing for a request that the player has abandoned during this wait.
+          if ((request.signal.aborted as boolean) && manifest === this.manifest) this.#host.reportError(error);
         });
         if (manifest === this.manifest) return verifying;
       }

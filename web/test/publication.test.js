@@ -80,6 +80,22 @@ describe("a later publication", { skip: findSkipReason("chrome"), concurrency: 3
     assert.deepEqual([viewer.errorCodes, viewer.state.forgedAppendCount], [["integrity"], 0]);
   });
 
+  test("a mismatch is reported although the player gives up during the search for one", async (t) => {
+    await publishTitle(site.cluster, "abandoned", { form: "short" });
+    const viewer = await createViewer(t, { title: "abandoned", options: { swarm: undefined }, bufferSeconds: 2 });
+    await (await viewer.open(browser)).waitForPosition(0.1);
+    viewer.cdn.intercept = ({ path }) =>
+      path.endsWith(".manifest") && viewer.page.evaluate(() => window.controller.abort());
+    const loadForgery = async (url) => {
+      const { signal } = (window.controller = new AbortController());
+      const send = async () => ({ status: 200, url, data: new ArrayBuffer(1) });
+      await window.chunkpay.load({ kind: "segment", url, headers: {}, signal, send });
+    };
+    // A file in another directory never comes from the page's cache.
+    await viewer.page.evaluate(loadForgery, `${viewer.cdn.url}/moved/chunk-stream0-00001.m4s`);
+    await viewer.waitUntil("it reports the mismatch", () => viewer.errorCodes.includes("integrity"), 20_000);
+  });
+
   test("a viewer that finds it during playback leaves its peers, and keeps its account", async (t) => {
     await publishTitle(site.cluster, "playing", {});
     const options = { settings: { upload: true } };
