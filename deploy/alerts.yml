@@ -67,7 +67,7 @@ groups:
           summary: A certificate is about to expire.
           runbook: docs/what-do-i-do-when.md#certificateexpiring
       - alert: NoGateway
-        expr: absent(chunkpay_gateway_viewers)
+        expr: absent(chunkpay_gateway_viewers) or (max(chunkpay_gateway_served_shards) == 0 and min(chunkpay_broker_unserved_shards) == 0)
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -281,3 +281,18 @@ tests:
             exp_annotations:
               summary: Some shard has no leader, or completes no write.
               runbook: docs/what-do-i-do-when.md#shardunserved
+  - interval: 1m
+    input_series:
+      - {series: 'chunkpay_gateway_viewers', values: 5x30}
+      - {series: 'chunkpay_gateway_served_shards', values: 4x5 0x25}
+      - {series: 'chunkpay_broker_unserved_shards', values: 0x5 4x10 0x15}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: NoGateway}
+      - {eval_time: 12m, alertname: NoGateway}
+      - eval_time: 25m
+        alertname: NoGateway
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: No gateway is serving.
+              runbook: docs/what-do-i-do-when.md#nogateway

@@ -45,6 +45,9 @@ func TestJudgementUsesEveryAnswer(t *testing.T) {
 		{"critical: The brokers do not agree on the time with broker-1.", false, func(o *observation) {
 			o.status.Brokers[0].ClockUnconfirmed, o.status.Brokers[0].LeaderCount = true, 1
 		}},
+		{"critical: No gateway reaches the ledger", false, func(o *observation) {
+			o.gateways[0].metrics["edge1"].values[series{name: "chunkpay_gateway_served_shards"}] = 0
+		}},
 		{"critical: No gateway has registered", false, func(o *observation) { o.gateways = nil }},
 	} {
 		o, report := observeHealthyCluster(), &Report{Level: OK}

@@ -131,7 +131,7 @@ func (r *Report) evaluateGateways(o *observation) {
 	}
 	lackingKeys.report(r, keysLevel, "No current login keys on %s.", "Repair its access to the URL in login.jwks. It takes no new viewers, and returns by itself.")
 	if shardSum, processCount := mergeScrapes(o.gateways).sumValues("chunkpay_gateway_served_shards"); r.Serving && processCount > 0 && shardSum == 0 {
-		r.addProblem(Warning, "No gateway reaches the ledger, although it serves.", "", "If it lasts, repair the network from the gateways to the brokers.")
+		r.addProblem(Critical, "No gateway reaches the ledger, although it serves.", "", "If it lasts, repair the network from the gateways to the brokers.")
 	} else {
 		lackingShards.report(r, Warning, "Not every shard is reached by %s.", "If it lasts, repair its network to the brokers, and check that its chunkpay.toml lists them.")
 	}
