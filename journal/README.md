@@ -395,3 +395,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K248: a premium ladder below the free one stops viewers without premium](K248-premium-below-free.md)
 - [K249: a page does not lock a premium audio rendition](K249-premium-audio.md)
 - [K250: no alert fired when no gateway reached the ledger](K250-gateways-cut-off-without-alert.md)
+- [K251: After a top-up that counted open chains, a chargeback took too much](K251-top-up-counts-open-chains.md)

@@ -175,7 +175,7 @@ func (h *loadedHistory) recordUse(deposits int64, day uint16) {
 }
 
 // recordStep adds the operation of step, which adds change to deposits.
-func (h *loadedHistory) recordStep(step *timelineStep, deposits, change int64) {
+func (h *loadedHistory) recordStep(step *timelineStep, deposits, change int64, openTokens tokenPositions) {
 	h.recordUse(deposits, step.day)
 	added, moved := billingRecord{kind: billingAddition, amount: change, fingerprint: step.fingerprint, day: step.day}, int64(0)
 	if step.isLevel() {
@@ -184,31 +184,69 @@ func (h *loadedHistory) recordStep(step *timelineStep, deposits, change int64) {
 			added.kind, counted = billingLowering, min(step.found, step.level)-(deposits+change)
 		}
 		// The level has counted escrow that turned out to be used. That use follows the operation, or else lowers its level.
-		moved = h.removeLatestUse(counted)
+		if counted > 0 {
+			h.trimUncoveredAmounts()
+			moved = h.removeTokens(counted, step.countedTokens.addTokens(openTokens))
+			// The rest is what a chargeback has taken for tokens of cash, or has left before a lowering.
+			moved += h.removeLatestUse(counted - moved)
+		}
 		added.amount = step.level - (counted - moved)
 	}
 	h.appendRecord(added)
 	h.use, h.deposits = moved, h.deposits-moved
 }
 
-// removeLatestUse removes up to amount of the latest use, as long as all of that returns to the deposits. It returns what it has removed.
-func (h *loadedHistory) removeLatestUse(amount int64) (removed int64) {
-	for index := len(h.records); index >= -1 && removed < amount; index-- {
-		counter, change := &h.baseDeposits, amount-removed
-		if index >= 0 {
-			if counter = &h.use; index < len(h.records) {
-				counter = &h.records[index].use
-			}
-			change = -min(change, *counter)
-		}
-		part := max(change, -change)
-		if *counter += change; part > 0 && h.replayRecords().deposits != h.deposits+part {
-			*counter -= change
-			break
-		}
-		h.deposits, removed = h.deposits+part, removed+part
+// removeTokens removes up to amount of tokens from the use, latest first, and returns what it has removed.
+func (h *loadedHistory) removeTokens(amount int64, tokens tokenPositions) (removed int64) {
+	for position, limit := range tokens[:min(len(tokens), len(h.records)+1)] {
+		removed += h.removeUse(len(h.records)-position, min(amount-removed, limit))
 	}
 	return removed
+}
+
+// removeLatestUse is removeTokens for any use since the last top-up.
+func (h *loadedHistory) removeLatestUse(amount int64) (removed int64) {
+	for index := len(h.records); index >= -1 && removed < amount; index-- {
+		removed += h.removeUse(index, amount-removed)
+		if index > 0 && h.records[index-1].kind == billingTopUp && h.records[index-1].isChargedBack == 0 {
+			break
+		}
+	}
+	return removed
+}
+
+// removeUse removes up to amount of the use before the record at index, or before the history for -1. It
+// returns what it has removed, which is 0 unless all of it returns to the deposits.
+func (h *loadedHistory) removeUse(index int, amount int64) int64 {
+	counter, change := &h.baseDeposits, amount
+	if index >= 0 {
+		if counter = &h.use; index < len(h.records) {
+			counter = &h.records[index].use
+		}
+		amount = min(amount, *counter)
+		change = -amount
+	}
+	if *counter += change; amount > 0 && h.replayRecords().deposits != h.deposits+amount {
+		*counter -= change
+		return 0
+	}
+	h.deposits += amount
+	return amount
+}
+
+// trimUncoveredAmounts lowers each use and correction to what the deposits cover. That changes no later
+// chargeback, because earlier ones have charged the rest, and fewer deposits would not cover it either.
+func (h *loadedHistory) trimUncoveredAmounts() {
+	replayed := replayState{deposits: h.baseDeposits}
+	for index := range h.records {
+		record := &h.records[index]
+		record.use = min(record.use, replayed.deposits)
+		if replayed.applyUse(record.use); record.kind == billingAddition {
+			record.amount = max(record.amount, -replayed.deposits)
+		}
+		replayed.applyOperation(record)
+	}
+	h.use = min(h.use, replayed.deposits)
 }
 
 func (h *loadedHistory) appendRecord(added billingRecord) {

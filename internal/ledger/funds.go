@@ -143,7 +143,7 @@ func (s *Shard) addDeposit(accountIndex uint32, step timelineStep) {
 		}
 		history := s.loadBillingHistory(row, class, deposits)
 		step.day = s.computeDay()
-		history.recordStep(&step, deposits, step.amount)
+		history.recordStep(&step, deposits, step.amount, nil)
 		s.storeBillingHistory(row, class, history)
 	}
 	if s.version >= op.Version2 && class != payword.Allowance && (row.value.earned > 0 || row.value.flags&flagHasFunds != 0) {

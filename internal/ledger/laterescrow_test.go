@@ -253,3 +253,25 @@ func compareTotal(a *oracleAccount, expected int64) error {
 	}
 	return nil
 }
+
+func TestTopUpThatCountedUsedEscrowIsPaidForAfterTwoChargebacks(t *testing.T) {
+	a := newOracleAccount(newOracleFixture(t), 0)
+	first, second := a.depositDisputable(payword.Allowance, 80), a.depositDisputable(payword.Allowance, 110)
+	terms := a.escrowAmount(110, 1)
+	a.applyOperation(second)
+	a.fundAccount(a.account, payword.Allowance, 50)
+	a.redeemChain(terms, 1, true)
+	a.applyOperation(first)
+	expectEqual(t, "balance", a.getBalance(a.account), protocol.Balance{Debt: 60})
+}
+
+func TestTopUpPaysForTheTokensThatItCountedAndNotForLaterOnes(t *testing.T) {
+	a := newOracleAccount(newOracleFixture(t), 0)
+	chargeback, terms := a.depositDisputable(payword.Allowance, 100), a.escrowAmount(25, 4)
+	a.adjustDeposits(payword.Allowance, 40)
+	a.redeemChain(a.escrowAmount(40, 1), 1, true)
+	a.fundAccount(a.account, payword.Allowance, 90)
+	a.redeemChain(terms, 1, true)
+	a.applyOperation(chargeback)
+	expectEqual(t, "balance", a.getBalance(a.account), protocol.Balance{Allowance: 65})
+}

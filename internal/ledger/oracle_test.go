@@ -281,6 +281,15 @@ func TestRefundedChainsChangeNoOutcomeOfTheOracle(t *testing.T) {
 
 // The tokens of a chain that spans billing operations were paid at an unknown time between its open and its settlement.
 func TestPartlyRedeemedChainIsWithinTheBoundsOfTheOracle(t *testing.T) {
+	checkPartlyRedeemedChains(t, 2, true)
+}
+
+// Several levels can each count a part of the tokens, which may leave more than any one time of use.
+func TestPartlyRedeemedChainOverManyOperationsLeavesAtLeastTheOracle(t *testing.T) {
+	checkPartlyRedeemedChains(t, 5, false)
+}
+
+func checkPartlyRedeemedChains(t *testing.T, maxSpan int, hasUpperBound bool) {
 	runOracleSeeds(t, func(random *rand.Rand, account *oracleAccount) {
 		class := disputableClasses[random.IntN(2)]
 		sendSteps := func(count int) {
@@ -294,7 +303,7 @@ func TestPartlyRedeemedChainIsWithinTheBoundsOfTheOracle(t *testing.T) {
 		}
 		price, tokenCount, openIndex := max(1, account.computeUsable(class)/minChainLength/(1+random.Int64N(2))), 1+random.IntN(minChainLength), len(account.steps)
 		terms := account.escrowAmount(price, minChainLength)
-		sendSteps(1 + random.IntN(2))
+		sendSteps(1 + random.IntN(maxSpan))
 		account.redeemChain(terms, uint16(tokenCount), true)
 		settlementIndex := len(account.steps)
 		for _, chargeback := range listChargebacks(account.steps) {
@@ -313,7 +322,7 @@ func TestPartlyRedeemedChainIsWithinTheBoundsOfTheOracle(t *testing.T) {
 			}
 			totals = append(totals, computeTotal(replayed.computeBalance()))
 		}
-		if total := computeTotal(account.getBalance(account.account)); total < slices.Min(totals) || total > slices.Max(totals) {
+		if total := computeTotal(account.getBalance(account.account)); total < slices.Min(totals) || hasUpperBound && total > slices.Max(totals) {
 			t.Fatalf("%v with earnings of %d, and %d of 4 tokens at %d from step %d to %d, left %d, expected a value within %v",
 				account.steps, account.initialEarnings, tokenCount, price, openIndex, settlementIndex, total, totals)
 		}

@@ -76,9 +76,38 @@ type timelineStep struct {
 	amount      int64
 	// level is that of a top-up or a lowering, and found the allowance with escrow that it was compared with.
 	level, found int64
+	// countedTokens has the tokens of the settled chains that a top-up or a lowering found open. It is replaced, never modified.
+	countedTokens tokenPositions
 	// taken is what the ledger has collected for this step.
 	taken   int64
 	deposit unrecordedDeposit
+}
+
+// tokenPositions sums tokens of allowance by the number of billingRecords that have followed their use.
+type tokenPositions []int64
+
+func (p tokenPositions) addTokens(other tokenPositions) tokenPositions {
+	sum := make(tokenPositions, max(len(p), len(other)))
+	copy(sum, p)
+	for index, amount := range other {
+		sum[index] += amount
+	}
+	return sum
+}
+
+// passStep returns the positions after step. A top-up or a lowering moves the tokens behind its record.
+func (p tokenPositions) passStep(step *timelineStep) tokenPositions {
+	switch {
+	case len(p) == 0 || !step.isRecorded || step.class != payword.Allowance || step.isCharge():
+		return p
+	case !step.isLevel():
+		return slices.Concat(tokenPositions{0}, p)
+	}
+	var sum int64
+	for _, amount := range p {
+		sum += amount
+	}
+	return tokenPositions{sum}
 }
 
 // segment sums payments whose order changes nothing.
@@ -160,6 +189,16 @@ func (s *Shard) recordSettledChain(row *accountRow, chain payword.ChainID, recor
 	}
 	*t.steps[index].escrow.Of(record.class) -= record.value()
 	*t.steps[index].used.Of(record.class) += consumed
+	if record.class == payword.Allowance && consumed > 0 {
+		tokens := tokenPositions{consumed}
+		for later := index; later < len(t.steps); later++ {
+			step := &t.steps[later]
+			if step.isLevel() && step.isRecorded {
+				step.countedTokens = step.countedTokens.addTokens(tokens)
+			}
+			tokens = tokens.passStep(step)
+		}
+	}
 	// No step depends on the last segment.
 	if index < len(t.steps)-1 || t.hasCharge {
 		s.advanceTimeline(row, t, 0)

@@ -63,6 +63,9 @@ func (s *timelineStep) transcode(c *codec.Codec) {
 		c.Fields(14).Uint16(&chain.PayerShard).Uint16(&chain.Generation).Uint16(&chain.PayeeShard).Uint64(&chain.Sequence).End()
 	}
 	c.Fields(16).Uint8((*uint8)(&s.kind)).Uint8((*uint8)(&s.class)).Uint16(&s.day).Uint32(&s.lotNumber).Uint64(&s.fingerprint).End()
+	for index := range codec.List(c, "counted tokens", (*[]int64)(&s.countedTokens), math.MaxInt32) {
+		c.Varint(&s.countedTokens[index])
+	}
 	c.Bool(&s.isRecorded)
 	c.Bool(&s.precedesVersion4)
 	transcodeNumbers(c, &s.amount, &s.level, &s.found, &s.taken, &s.deposit.amount, &s.deposit.unusedLimit, &s.deposit.unusedMargin, &s.deposit.mayBeCorrected, &s.deposit.shortfall)

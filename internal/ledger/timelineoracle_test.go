@@ -22,6 +22,8 @@ type fullOracle struct {
 	// gifts has the remainder of each gift by the index of its step. Gifts expire in that order.
 	gifts     map[int]int64
 	isOverdue map[int]bool
+	// tokens has the uses by chains of allowance, by their position in the history.
+	tokens map[int][]historyStep
 	// taken is indexed like the steps.
 	taken []int64
 }
@@ -29,14 +31,17 @@ type fullOracle struct {
 // evaluateHistory applies steps, without the tokens that were settled after knownCount steps.
 // found has, for each top-up and lowering, the allowance that evaluateHistory returned at that time.
 func evaluateHistory(steps []historyStep, found map[int]int64, knownCount int) *fullOracle {
-	o := &fullOracle{oracle: oracle{isOmitted: map[int]bool{}}, gifts: map[int]int64{}, isOverdue: map[int]bool{}}
+	o := &fullOracle{oracle: oracle{isOmitted: map[int]bool{}}, gifts: map[int]int64{}, isOverdue: map[int]bool{}, tokens: map[int][]historyStep{}}
 	for index, step := range steps {
 		if step.settledAt > knownCount {
 			step.amount = 0
 		}
+		if step.settledAt > 0 && step.class == payword.Allowance {
+			o.tokens[len(o.history)] = append(o.tokens[len(o.history)], step)
+		}
 		var taken int64
 		if level, isLevel := found[index]; isLevel {
-			taken = o.applyLevel(step.billingStep, level)
+			taken = o.applyLevel(index, step.billingStep, level)
 		} else if step.class == payword.Promo {
 			o.positions, taken = append(o.positions, 0), o.applyPromo(index, step.billingStep)
 		} else {
@@ -67,30 +72,78 @@ func (o *fullOracle) applyPaid(step billingStep) (taken int64) {
 }
 
 // applyLevel applies a top-up or a lowering whose amount was computed from found. The use that it counted as allowance follows it.
-func (o *fullOracle) applyLevel(step billingStep, found int64) (taken int64) {
+func (o *fullOracle) applyLevel(stepIndex int, step billingStep, found int64) (taken int64) {
 	deposits, _ := o.replayHistory(step.class)
 	counted := found - deposits
 	if step.name == "lower" {
 		taken = min(deposits, max(0, found-step.amount))
 		counted = min(found, step.amount) - (deposits - taken)
 	}
-	var moved int64
-	for index := len(o.history) - 1; index >= 0 && moved < counted; {
-		if use := &o.history[index]; use.name != "use" || use.class != step.class || use.amount == 0 {
-			index--
-		} else if use.amount--; o.readAllowance() == deposits+moved+1 {
-			moved++
-		} else {
-			use.amount++
-			break
+	// Only what deposits have covered can follow the level. Chargebacks have charged the rest.
+	for index := range o.history {
+		if earlier := &o.history[index]; counted > 0 && earlier.class == step.class && (earlier.name == "use" || earlier.name == "adjust" && earlier.amount < 0) {
+			before := oracle{history: o.history[:index], isOmitted: o.isOmitted}
+			if covered, _ := before.replayHistory(step.class); earlier.name == "use" {
+				earlier.amount = min(earlier.amount, covered)
+			} else {
+				earlier.amount = max(earlier.amount, -covered)
+			}
 		}
 	}
+	moved := o.removeUse(counted, func(start, end int) (sum int64) {
+		if slices.ContainsFunc(o.history[end:], func(later billingStep) bool {
+			return later.class == step.class && (later.name == "deposit" || later.name == "lower")
+		}) {
+			return 0
+		}
+		for position, uses := range o.tokens {
+			for _, use := range uses {
+				if start <= position && position <= end && use.settledAt > stepIndex {
+					sum += use.amount
+				}
+			}
+		}
+		return sum
+	})
+	moved += o.removeUse(counted-moved, func(int, int) int64 { return counted })
 	step.amount -= counted - moved
 	debt := o.debt
 	o.positions, o.debt = append(o.positions, len(o.history)), 0
 	o.history = append(o.history, step, billingStep{"use", step.class, moved})
 	o.takeCredit(step.class, debt)
 	return taken
+}
+
+// removeUse returns up to amount of use to the allowance, latest first, back to the last top-up. computeLimit
+// limits that for the uses between two operations, which are at the given positions. Those after a level include all earlier ones.
+func (o *fullOracle) removeUse(amount int64, computeLimit func(start, end int) int64) (removed int64) {
+	for end := len(o.history); end >= 0 && removed < amount; {
+		start := end
+		for start > 0 && (o.history[start-1].name == "use" || o.history[start-1].class != payword.Allowance) {
+			start--
+		}
+		followsLevel, limit := start > 0 && o.history[start-1].name != "adjust", computeLimit(start, end)
+		if followsLevel {
+			limit = computeLimit(0, end)
+		}
+		history, allowance, groupSum := slices.Clone(o.history), o.readAllowance(), int64(0)
+		for index := start; index < end; index++ {
+			if use := &o.history[index]; use.class == payword.Allowance {
+				part := min(use.amount, min(limit, amount-removed)-groupSum)
+				use.amount, groupSum = use.amount-part, groupSum+part
+			}
+		}
+		if o.readAllowance() == allowance+groupSum {
+			removed += groupSum
+		} else {
+			o.history = history
+		}
+		if followsLevel && o.history[start-1].name == "deposit" && !o.isOmitted[start-1] {
+			break
+		}
+		end = start - 1
+	}
+	return removed
 }
 
 func (o *fullOracle) readAllowance() int64 {

@@ -105,6 +105,8 @@ type timelineReplay struct {
 	// histories is indexed by class, and loaded on demand. Without keepsHistories, no step may be a stepChargeback.
 	histories      [payword.Cash + 1]*loadedHistory
 	keepsHistories bool
+	// openTokens has the open chains of allowance so far, if they count as redeemed.
+	openTokens tokenPositions
 	// outcomes is indexed like the steps.
 	outcomes []stepOutcome
 }
@@ -126,7 +128,11 @@ func (s *Shard) replayTimeline(row *accountRow, t *timeline, usedClasses []paywo
 	}
 	for index := range t.steps {
 		replay.account.applySegment(&t.steps[index].segment, usedClasses)
+		if escrow := t.steps[index].escrow.Allowance; escrow > 0 && replay.keepsHistories && slices.Contains(usedClasses, payword.Allowance) {
+			replay.openTokens = replay.openTokens.addTokens(tokenPositions{escrow})
+		}
 		replay.outcomes[index] = replay.applyStep(&t.steps[index])
+		replay.openTokens = replay.openTokens.passStep(&t.steps[index])
 	}
 	return replay
 }
@@ -194,7 +200,7 @@ func (r *timelineReplay) applyStep(step *timelineStep) stepOutcome {
 		return outcome
 	}
 	if step.isRecorded && r.keepsHistories {
-		r.ensureHistory(step.class).recordStep(step, *deposits, change)
+		r.ensureHistory(step.class).recordStep(step, *deposits, change, r.openTokens)
 	}
 	*deposits += change
 	account.repayDebt()
