@@ -1,9 +1,14 @@
 # K249: a page does not lock a premium audio rendition
 
-A tester, which is a model, found it in Chromium. 0.4.0 has it too. **It is not fixed, and no fix has been tried.**
+A tester, which is a model, found it in Chromium. 0.4.0 has it too. **It is fixed only for dash.js,** the one player that stalled.
 
 **How it shows.** All four players select the premium audio and get status 403. Three recover, and dash.js stalls.
 
-**Cause.** `findPremiumBitrate` reads only video Representations and the variants' own playlists, and the adapters limit only video. The lock by identity of [K248](K248-premium-below-free.md) would have to cover audio too.
+**Cause.** The lock read only video Representations and the variants' own playlists, and the adapters limited only video.
 
-**Test.** "expected failure, K249" in `web/test/renditions.test.js`.
+**Fix.** A second limit is the lowest premium audio Representation above the free ones, and the adapter of dash.js applies it as `maxBitrate.audio`. In the tester's case, all five pages now play, and dash.js has no error.
+
+**What remains.** The other players still meet status 403, and the limit covers neither a stitched MPD nor an AdaptationSet that is all premium. An HLS variant with premium audio is not counted as premium,
+since a ladder that lists each video with both audio groups would then lose its free variants too, as in [K248](K248-premium-below-free.md).
+
+**Tests.** `web/test/premium-layouts.test.js`, and "expected failure, K249" in `web/test/renditions.test.js`.

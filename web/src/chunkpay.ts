@@ -64,7 +64,7 @@ export class Chunkpay {
   #handover: Promise<unknown> | undefined;
   #player: Player | undefined;
   #monitor: PlaybackMonitor | undefined;
-  #lockedBitsPerSecond: number | undefined;
+  #limits: Parameters<Player["limitBitrate"]> = [undefined, undefined];
 
   /** Downloads and starts the WebAssembly module ahead of the first title, which then reaches peers sooner. */
   static async preload(wasmUrl?: string | URL): Promise<void> {
@@ -347,12 +347,12 @@ export class Chunkpay {
   }
 
   #updateBitrateLimit(): void {
-    const { entitlement, premiumBitsPerSecond } = this.#loader;
-    const locked =
-      entitlement.remainingMs > EXPIRY_MARGIN_MS || premiumBitsPerSecond === Infinity
-        ? undefined
-        : premiumBitsPerSecond;
-    if (locked !== this.#lockedBitsPerSecond) this.#player?.limitBitrate((this.#lockedBitsPerSecond = locked));
+    const { entitlement, premiumBitsPerSecond, premiumAudioBitsPerSecond } = this.#loader;
+    const isEntitled = entitlement.remainingMs > EXPIRY_MARGIN_MS;
+    const findLimit = (rate: number) => (isEntitled || rate === Infinity ? undefined : rate);
+    const [video, audio] = [premiumBitsPerSecond, premiumAudioBitsPerSecond].map(findLimit);
+    if (video !== this.#limits[0] || audio !== this.#limits[1])
+      this.#player?.limitBitrate(...(this.#limits = [video, audio]));
   }
 
   #runTick(): void {

@@ -20,7 +20,7 @@ import {
 } from "./player.js";
 import { Publication } from "./publication.js";
 import { checkAdvertRange, checkRewrittenRange } from "./ranges.js";
-import { findPremiumBitrate, findStitchedPremiumBitrate } from "./renditions.js";
+import { findPremiumAudioBitrate, findPremiumBitrate, findStitchedPremiumBitrate } from "./renditions.js";
 import { type Chunks, SegmentAssembler, type SendRequest } from "./segment.js";
 import { StitchedKeys } from "./stitched-keys.js";
 import { Timeline } from "./timeline.js";
@@ -54,6 +54,8 @@ export class TitleLoader {
   readonly timeline = new Timeline();
   /** The lowest declared bit rate of a premium video rendition. */
   premiumBitsPerSecond = Infinity;
+  /** That of a premium audio Representation above the free ones. */
+  premiumAudioBitsPerSecond = Infinity;
 
   readonly #host: LoaderHost;
   readonly #options: Options;
@@ -230,7 +232,8 @@ export class TitleLoader {
   }
 
   async #findPremiumBitrate(manifest: Manifest): Promise<void> {
-    if (!this.#topPlaylist || (!manifest.hasPremiumTrack && this.premiumBitsPerSecond === Infinity)) return;
+    const hasLimit = Math.min(this.premiumBitsPerSecond, this.premiumAudioBitsPerSecond) < Infinity;
+    if (!this.#topPlaylist || (!manifest.hasPremiumTrack && !hasLimit)) return;
     const { url, response } = this.#topPlaylist;
     const isPremiumRepresentation = (name: string) =>
       this.#locations.listPaths(url).some((path) => manifest.isPremiumTrack(`${path}#${name}`));
@@ -241,6 +244,8 @@ export class TitleLoader {
       this.#options.rewrittenPlaylists && /^\s*</.test(text)
         ? await findStitchedPremiumBitrate(text, response.url, isPremiumFile)
         : findPremiumBitrate(text, isPremiumPlaylist, isPremiumRepresentation);
+    if (!this.#options.rewrittenPlaylists && /^\s*</.test(text))
+      this.premiumAudioBitsPerSecond = findPremiumAudioBitrate(text, isPremiumRepresentation);
     this.#host.handleRenditionChange();
   }
 

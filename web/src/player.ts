@@ -5,9 +5,10 @@ export interface Player {
   getMedia(): HTMLMediaElement | null | undefined;
   /**
    * Keeps automatic quality below the video renditions that declare `lockedBitsPerSecond` or more, or lifts
-   * the limit. It is called before the player parses the playlist, and whenever the value changes.
+   * the limit. It is called before the player parses the playlist, and whenever a value changes.
+   * `lockedAudioBitsPerSecond` is the same for the audio Representations of an MPD.
    */
-  limitBitrate(lockedBitsPerSecond: number | undefined): void;
+  limitBitrate(lockedBitsPerSecond: number | undefined, lockedAudioBitsPerSecond?: number): void;
 }
 
 /** One HTTP GET request. */

@@ -25,14 +25,26 @@ export function findPremiumBitrate(
     for (const { isPremium, peak, average } of variants)
       if (isPremium) bitrates.push(Math.min(peak, Math.max(average, freePeak + 1)));
   } else {
-    const mpd = new DOMParser().parseFromString(text, "application/xml");
-    const periods: (Element | null)[] = Array.from(mpd.querySelectorAll("Period"));
-    for (const element of listVideoRepresentations(mpd)) {
-      const names = [element.id, `${element.id} period=${periods.indexOf(element.closest("Period")) + 1}`];
-      if (names.some(isPremiumRepresentation)) bitrates.push(Number(element.getAttribute("bandwidth")));
-    }
+    for (const { isPremium, bitrate } of classifyRepresentations(text, "video", isPremiumRepresentation))
+      if (isPremium) bitrates.push(bitrate);
   }
   return Math.min(...bitrates);
+}
+
+/** Returns the lowest bit rate of a premium audio Representation that exceeds every free one's, or Infinity. */
+export function findPremiumAudioBitrate(text: string, isPremiumRepresentation: (name: string) => boolean): number {
+  const all = classifyRepresentations(text, "audio", isPremiumRepresentation);
+  const freeBitrate = Math.max(0, ...all.filter(({ isPremium }) => !isPremium).map(({ bitrate }) => bitrate));
+  return Math.min(...all.map(({ bitrate }) => bitrate).filter((bitrate) => bitrate > freeBitrate));
+}
+
+function classifyRepresentations(text: string, type: string, isPremiumRepresentation: (name: string) => boolean) {
+  const mpd = new DOMParser().parseFromString(text, "application/xml");
+  const periods: (Element | null)[] = Array.from(mpd.querySelectorAll("Period"));
+  return listRepresentations(mpd, type).map((element) => {
+    const names = [element.id, `${element.id} period=${periods.indexOf(element.closest("Period")) + 1}`];
+    return { isPremium: names.some(isPremiumRepresentation), bitrate: Number(element.getAttribute("bandwidth")) };
+  });
 }
 
 /**
@@ -44,7 +56,7 @@ export async function findStitchedPremiumBitrate(
   url: string,
   isPremiumFile: (url: URL) => Promise<boolean>,
 ): Promise<number> {
-  const bitrates = listVideoRepresentations(parseXml(text)).map(async (element) => {
+  const bitrates = listRepresentations(parseXml(text), "video").map(async (element) => {
     let segmentUrls: URL[];
     try {
       segmentUrls = sampleSegmentUrls(element, url);
@@ -58,9 +70,9 @@ export async function findStitchedPremiumBitrate(
   return Math.min(...(await Promise.all(bitrates)));
 }
 
-function listVideoRepresentations(root: ParentNode): Element[] {
+function listRepresentations(root: ParentNode, type: string): Element[] {
   return Array.from(root.querySelectorAll("Representation")).filter((element) =>
-    [element, element.parentElement].some((node) => node?.getAttribute("mimeType")?.startsWith("video")),
+    [element, element.parentElement].some((node) => node?.getAttribute("mimeType")?.startsWith(type)),
   );
 }
 

@@ -60,7 +60,17 @@ function installHooks(getChunkpay: () => Chunkpay, player: MediaPlayerClass): Pl
       true,
     );
   }
-  let pageLimitKbps: number | undefined;
+  /** The page's own limits, while this adapter has replaced them. */
+  const pageLimitsKbps: { video?: number; audio?: number } = {};
+  const applyLimit = (type: "video" | "audio", lockedBitsPerSecond: number | undefined) => {
+    const pageLimitKbps = pageLimitsKbps[type] ?? player.getSettings().streaming?.abr?.maxBitrate?.[type] ?? -1;
+    const limits = [pageLimitKbps, ((lockedBitsPerSecond ?? 0) - 1) / 1000].filter((limit) => limit > 0);
+    // eslint-disable-next-line @typescript-eslint/no-unsafe-class-instance-assignment -- The class exists only as a type.
+    player.updateSettings({
+      streaming: { abr: { maxBitrate: { [type]: limits.length > 0 ? Math.min(...limits) : -1 } } },
+    });
+    pageLimitsKbps[type] = lockedBitsPerSecond === undefined ? undefined : pageLimitKbps;
+  };
   const selectTrack = followLimit(player, () => getChunkpay().entitlement !== undefined);
   // dash.js has no event for its destruction.
   const destroy = player.destroy.bind(player);
@@ -76,14 +86,9 @@ function installHooks(getChunkpay: () => Chunkpay, player: MediaPlayerClass): Pl
         return undefined; // It throws until an element is attached.
       }
     },
-    limitBitrate(lockedBitsPerSecond) {
-      pageLimitKbps ??= player.getSettings().streaming?.abr?.maxBitrate?.video ?? -1;
-      const limits = [pageLimitKbps, ((lockedBitsPerSecond ?? 0) - 1) / 1000].filter((limit) => limit > 0);
-      // eslint-disable-next-line @typescript-eslint/no-unsafe-class-instance-assignment -- The class exists only as a type.
-      player.updateSettings({
-        streaming: { abr: { maxBitrate: { video: limits.length > 0 ? Math.min(...limits) : -1 } } },
-      });
-      if (lockedBitsPerSecond === undefined) pageLimitKbps = undefined;
+    limitBitrate(lockedBitsPerSecond, lockedAudioBitsPerSecond) {
+      applyLimit("video", lockedBitsPerSecond);
+      applyLimit("audio", lockedAudioBitsPerSecond);
       selectTrack(lockedBitsPerSecond);
     },
   };

@@ -14,10 +14,17 @@ interface RequestOptions {
   xhr?: object;
 }
 
+interface Playlist {
+  id: string;
+  resolvedUri?: string;
+  attributes?: { BANDWIDTH?: number };
+  disabled?: boolean;
+}
+
 interface Vhs {
   xhr: (options: RequestOptions, callback: unknown) => { abort(): void };
   selectPlaylist: () => unknown;
-  playlists: { main?: { playlists?: { id: string; attributes?: { BANDWIDTH?: number }; disabled?: boolean }[] } };
+  playlists: { main?: { playlists?: Playlist[] } };
 }
 
 /** The first version whose VHS sets `requestType`, without which a key and a segment look alike. */
@@ -50,7 +57,7 @@ function installHooks(getChunkpay: () => Chunkpay, player: ReturnType<typeof vid
     void Promise.resolve().then(() => {
       const [{ selectPlaylist }, lockedIds] = [vhs, new Set<string>()];
       vhs.selectPlaylist = () => {
-        (applyLimit = () => lockRenditions(vhs, limit, lockedIds))();
+        (applyLimit = () => lockRenditions(vhs, getChunkpay(), limit, lockedIds))();
         return selectPlaylist();
       };
     });
@@ -91,11 +98,18 @@ function routeRequests(sendRequest: Vhs["xhr"], getChunkpay: () => Chunkpay): Vh
   });
 }
 
-/** Disables the renditions from `limit` on. `lockedIds` holds those that this function, and not the page, has disabled. */
-function lockRenditions(vhs: Vhs, limit: number, lockedIds: Set<string>): void {
+/**
+ * Disables the renditions from `limit` on or, if that leaves none, the premium HLS playlists. `lockedIds` holds those that this
+ * function, and not the page, has disabled.
+ */
+function lockRenditions(vhs: Vhs, chunkpay: Chunkpay, limit: number, lockedIds: Set<string>): void {
   // vhs.representations is defined only after the first selection.
-  for (const playlist of vhs.playlists.main?.playlists ?? []) {
-    if ((playlist.attributes?.BANDWIDTH ?? 0) < limit) {
+  const playlists = vhs.playlists.main?.playlists ?? [];
+  const isBelowLimit = ({ attributes }: Playlist) => (attributes?.BANDWIDTH ?? 0) < limit;
+  const isFree = ({ resolvedUri: uri }: Playlist) => !uri || !chunkpay.isPremium({ uri });
+  const isAllowed = playlists.some(isBelowLimit) || playlists.every(isFree) ? isBelowLimit : isFree;
+  for (const playlist of playlists) {
+    if (isAllowed(playlist)) {
       if (lockedIds.delete(playlist.id)) delete playlist.disabled;
     } else if (!playlist.disabled) {
       lockedIds.add(playlist.id);
