@@ -17,3 +17,7 @@ Allowing any TS packet as a start would let the stitcher choose among packets wi
 
 **Tests.** `TestRangeOfAStitchedAdvertStartsASegment` and "a range must start a file ..." in `web/test/advert-ranges.test.js` fail without the fix. That file and `TestPackagedAdvertsWithRangesPlayInAStitchedDocument` show that the four players
 and ffmpeg still play adverts in single files. The reproduction now decodes no foreign frame. No picture was composed in a browser.
+
+**After a second test.** A tester (a model) composed a video in dash.js with a space at the end of each `mediaRange`. The page could not parse that header and skipped its check, and the browser then trimmed it.
+A page now refuses an advert's range that it cannot parse. `watch` refuses such an MPD, but passed on other forms of the header, such as a list. It now removes them, so the player gets the whole file.
+Both tests have these forms, and failed without the change. The tester's script passes.

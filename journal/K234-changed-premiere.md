@@ -11,4 +11,4 @@ What the device already holds is kept until the listed time, also after a restar
 
 **Cost.** A premiere that is moved more than 24 hours ahead is dropped and fetched again. The download limit still bounds what a list can cause.
 
-**Test.** Six of the seven cases of `TestSeederFollowsAChangedPremiere` failed without the fix. The tester's script, which takes 19 minutes, passes.
+**Test.** Six of the seven cases of `TestSeederFollowsAChangedPremiere` failed without the fix. The tester's scripts for a postponed and a cancelled premiere pass.

@@ -35,8 +35,10 @@ export async function checkRewrittenRange(
 
 /** Returns `response` if `request` asks for the start of an advert's file, segment or index, and else throws. */
 export function checkAdvertRange(request: HttpRequest, response: HttpResponse): HttpResponse {
+  if (!Object.keys(request.headers).some((name) => /^range$/i.test(name)) || !isSuccess(response)) return response;
   const range = parseRange(request);
-  if (!range || !isSuccess(response)) return response;
+  // dash.js copies the text of a range from the MPD, and a server may accept more forms than parseRange does.
+  if (!range) throw new ChunkpayError("not_listed", `the range of ${describeUri(request.url)} is not FIRST-LAST`);
   // A server may ignore the range.
   const header = formatHeader(response, response.status === 206 ? 0 : range.start);
   const isSegmentStart =

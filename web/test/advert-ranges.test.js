@@ -61,6 +61,8 @@ describe("the ranges of a stitched advert", { skip: findSkipReason("chrome"), co
     };
     const allowed = ["0-99", "100-143", "200-399", "376-9999"];
     const refused = ["1-64", "0-62", "200-262", "400-599", "564-751", "999-1099", "1-"];
+    // A server may accept these forms too.
+    refused.push("112-117 ", " 112-117", "-5", "0-99,112-117");
     for (const ignoresRange of [false, true]) {
       viewer.cdn.intercept = ({ path }) => (path === "/advert" ? { body, ignoresRange } : undefined);
       for (const range of [...allowed, ...refused]) {

@@ -47,6 +47,11 @@ func TestRangeOfAStitchedAdvertStartsASegment(t *testing.T) {
 				}
 				return false
 			})
+			// A server may accept these forms too, so they are not passed on.
+			for _, byteRange := range []string{"112 - 117", "-5", "0-99,112-117"} {
+				_, body, _ := fetchFile(t, advertURL, "Range", "bytes="+byteRange)
+				testutil.RequireEqual(t, "whole file for bytes="+byteRange, body == string(media), true)
+			}
 			for byteRange, expected := range map[string][]byte{
 				"0-99": media[:100], "100-143": media[100:144], "200-399": media[200:400], "376-9999": media[376:],
 				"1-64": nil, "0-62": nil, "200-262": nil, "100-106": nil, "400-599": nil, "564-751": nil, "999-1099": nil, "2000-2099": nil,

@@ -64,6 +64,9 @@ func (v *Viewer) handleRequest(writer http.ResponseWriter, request *http.Request
 		if v.stitching != nil && hasKeyPrefix && current.isUnknown && !isDocument(current.role) {
 			current.role = playlist.Key
 		}
+		if v.stitching != nil && !plainRangePattern.MatchString(strings.Join(request.Header["Range"], ",")) {
+			request.Header.Del("Range")
+		}
 		// The player may have its playlist from before a restart.
 		if v.stitching != nil && current.isUnknown && current.role == playlist.Segment && current.titlePath == "" {
 			current.mayBeUnlisted = v.stitching.isAdvert(target)

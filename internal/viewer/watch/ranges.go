@@ -5,9 +5,13 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"regexp"
 
 	"github.com/novellastream/chunkpay/internal/media/playlist"
 )
+
+// plainRangePattern matches the forms of the header Range that are checked. A server may accept others, or ignore the header.
+var plainRangePattern = regexp.MustCompile(`^bytes=\d{1,18}-\d{0,18}$`)
 
 // checkStitchedRange fails unless the requested range of file is one that the publisher's playlists lead to. A player
 // joins the ranges that it gets, so a stitcher that chose them freely could compose any video. The request is checked,
