@@ -1,6 +1,6 @@
 # K242: A restore's refund of deposits counted as earnings
 
-**Found by** a model, as a lead from reading the code. A unit test confirmed it; it was not shown on real processes.
+**Found by** a model, as a lead from reading the code. A unit test confirmed it.
 
 **Symptom.** If the payee's shard has lost a redemption that the payer's shard has settled, a restore refunds it. For a payer that had ever earned, or had used promo, the refund was earnings even if deposits had paid. It could pay an invoice, and a correction missed it.
 
@@ -8,5 +8,8 @@
 
 **Fix.** An account uses its earnings last. The refund therefore first replaces the earnings that were used since just before the settlement, and the rest is a deposit. Calling all of it a deposit would let a correction take earnings.
 The part of a gift returns without its expiry, as before.
+
+**Failed attempt.** The first fix measured new earnings by the account's `earned`, which sums both classes. A tester, which is a model, showed on real processes that promo earned after the settlement then turned
+a refund of cash into earnings. The restore now tracks such a payer's income in each class.
 
 **Test.** `TestRefundOfARestoreReturnsToTheDepositsOrEarningsThatPaid`.

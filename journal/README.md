@@ -396,3 +396,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K249: a page does not lock a premium audio rendition](K249-premium-audio.md)
 - [K250: no alert fired when no gateway reached the ledger](K250-gateways-cut-off-without-alert.md)
 - [K251: After a top-up that counted open chains, a chargeback took too much](K251-top-up-counts-open-chains.md)
+- [K253: Many expiring deposits of one account stalled its shard](K253-many-expiring-deposits.md)

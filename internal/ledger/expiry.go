@@ -52,20 +52,50 @@ func (s *Shard) depositExpiring(deposit *op.DepositExpiring, result *Result) pro
 }
 
 func (s *Shard) expirePromo(*op.ExpirePromo, *Result) protocol.Code {
+	// Each timeline advances once for many expiries.
+	var timelineIndexes []uint32
 	for count := 0; count < maxExpiriesPerOperation && s.expiries.hasDue(s.entry.wallMillis/1000); count++ {
 		index := heap.Pop(&s.expiries).(expiry).lotIndex
-		expired := &s.lots.editRow(&s.versions, index).value
-		row := s.accounts.editRow(&s.versions, expired.accountIndex)
-		if expired.isDue = 1; s.version < op.Version4 || row.value.flags&flagHasTimeline == 0 && s.editFunds(row).promoEscrow == 0 {
+		lotRow := s.lots.editRow(&s.versions, index)
+		expired, row := &lotRow.value, s.accounts.editRow(&s.versions, lotRow.value.accountIndex)
+		switch expired.isDue = 1; {
+		case s.version < op.Version4:
 			s.collectLots(row, payword.Promo, 0)
-		} else if expired.remaining > 0 {
+		case expired.remaining == 0:
+		case row.value.flags&flagHasTimeline == 0 && s.editFunds(row).promoEscrow == 0:
+			s.unlinkLot(row, index+1)
+			row.value.available.Promo -= expired.remaining
+			s.editFunds(row).addDeposits(payword.Promo, -expired.remaining)
+			s.recordLotDebit(row, lotRow, expired.remaining, 0, false)
+		default:
 			_, t := s.ensureTimeline(expired.accountIndex)
-			s.unlinkLots(&row.value, s.editFunds(row), func(listed *lot) bool { return listed == expired })
+			s.unlinkLot(row, index+1)
 			s.appendStep(t, timelineStep{kind: stepExpiry, class: payword.Promo, lotNumber: index + 1, amount: expired.remaining})
-			s.advanceTimeline(row, t, 0)
+			timelineIndexes = append(timelineIndexes, expired.accountIndex)
 		}
 	}
+	slices.Sort(timelineIndexes)
+	for _, accountIndex := range slices.Compact(timelineIndexes) {
+		row, t := s.ensureTimeline(accountIndex)
+		s.advanceTimeline(row, t, 0)
+	}
 	return protocol.CodeOK
+}
+
+// unlinkLot removes the lot with number from its account's list, where the next to expire is first.
+func (s *Shard) unlinkLot(row *accountRow, number uint32) {
+	funds := s.editFunds(row)
+	link := &funds.firstLot
+	for *link != 0 && *link != number {
+		link = &s.lots.editRow(&s.versions, *link-1).value.next
+	}
+	if *link == number {
+		lot := &s.lots.editRow(&s.versions, number-1).value
+		*link, lot.next = lot.next, 0
+	}
+	if funds.firstLot == 0 {
+		row.value.flags &^= flagHasLots
+	}
 }
 
 // excludeOverduePromo makes the next chains of an account with flagHasLots spare the promo that an op.ExpirePromo
@@ -73,9 +103,10 @@ func (s *Shard) expirePromo(*op.ExpirePromo, *Result) protocol.Code {
 func (s *Shard) excludeOverduePromo(accountIndex uint32, row *accountRow) int64 {
 	var overdueUntil int64
 	for _, lotRow := range s.listLots(s.editFunds(row), payword.Promo) {
-		if expiresAt := lotRow.value.expiresAt; expiresAt <= s.entry.wallMillis/1000 {
-			overdueUntil = expiresAt
+		if lotRow.value.expiresAt > s.entry.wallMillis/1000 {
+			break
 		}
+		overdueUntil = lotRow.value.expiresAt
 	}
 	if overdueUntil == 0 && (row.value.flags&flagHasTimeline == 0 || s.timelines[row.key].readOverdueUntil() == 0) {
 		return 0

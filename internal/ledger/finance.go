@@ -139,6 +139,7 @@ func (s *Shard) payInvoice(invoice *op.PayInvoice, result *Result) protocol.Code
 	// An invoice that receives nothing is recorded too, or a delayed copy could take later earnings.
 	s.storeRecord(invoice, accountIndex, record)
 	account.available.Cash -= record.credited
+	s.trackIncome(row, payword.Cash, -record.credited)
 	s.totals.InvoicesPaid += record.credited
 	s.emitBilling(Event{Kind: EventInvoicePaid, Class: payword.Cash, Amount: record.credited}, invoice)
 	result.Amount = record.credited

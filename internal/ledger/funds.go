@@ -149,8 +149,9 @@ func (s *Shard) addDeposit(accountIndex uint32, step timelineStep) {
 	if s.version >= op.Version2 && class != payword.Allowance && (row.value.earned > 0 || row.value.flags&flagHasFunds != 0) {
 		s.ensureFunds(accountIndex).addDeposits(class, step.amount)
 	}
-	s.addCredit(row, class, step.amount)
-	s.collectLots(row, class, 0)
+	if s.addCredit(row, class, step.amount); s.version < op.Version4 {
+		s.collectLots(row, class, 0)
+	}
 }
 
 // needsTimeline reports whether the account has a timeline, or it can matter that its open chains precede the deposit of step.

@@ -275,3 +275,18 @@ func TestTopUpPaysForTheTokensThatItCountedAndNotForLaterOnes(t *testing.T) {
 	a.applyOperation(chargeback)
 	expectEqual(t, "balance", a.getBalance(a.account), protocol.Balance{Allowance: 65})
 }
+
+func TestExpiriesBeyondTheLimitOfATimelineLeaveItsChainFunded(t *testing.T) {
+	const giftCount = 3 * maxTimelineLength
+	a := newOracleAccount(newOracleFixture(t), 0)
+	for range giftCount {
+		a.applyOperation(&op.DepositExpiring{Account: a.account, Reference: a.makeReference(), Amount: 10, ExpiresAt: a.now.Unix() + 1})
+	}
+	terms := a.escrowAmount(25, 1)
+	a.now = a.now.Add(time.Second)
+	a.expirePromo()
+	expectEqual(t, "balance", a.getBalance(a.account), protocol.Balance{Escrow: 25})
+	a.redeemChain(terms, 1, true)
+	expectEqual(t, "expired promo", a.expectBalanced().Totals.PromoExpired, 10*giftCount-25)
+	expectEqual(t, "timeline count", len(a.shards[0].timelines), 0)
+}

@@ -74,6 +74,9 @@ func (r *Reconciler) Reconcile() (result Reconciliation) {
 			result.RefundedCredit += r.shards[event.Chain.PayerShard].reduceSettlement(&event, mark)
 		}
 	}
+	for _, shard := range r.shards {
+		shard.trackedIncomes = nil
+	}
 	return result
 }
 
@@ -136,17 +139,30 @@ func (s *Shard) reduceSettlement(event *Event, tokenCount uint16) (refund int64)
 	return refund
 }
 
-// measureUsedEarnings returns all that the account has earned, less the earnings that it holds in class with its escrow. For allowance, it returns 0.
+// measureUsedEarnings returns a number that rises by the earnings of class that the account uses. The first call starts to track its income.
 func (s *Shard) measureUsedEarnings(row *accountRow, class payword.Class) int64 {
-	account := &row.value
+	if s.trackedIncomes == nil {
+		s.trackedIncomes = map[[16]byte]*ClassAmounts{}
+	}
+	if s.trackedIncomes[row.key] == nil {
+		s.trackedIncomes[row.key] = new(ClassAmounts)
+	}
+	account, income := &row.value, *s.trackedIncomes[row.key].Of(class)
 	switch {
 	case class == payword.Allowance || account.earned == 0:
-		return 0
+		return income
 	case account.flags&flagHasTimeline != 0:
-		return account.earned - *s.replayTimeline(row, s.timelines[row.key], nil).account.earnings.Of(class)
+		return income - *s.replayTimeline(row, s.timelines[row.key], nil).account.earnings.Of(class)
 	case account.flags&flagHasFunds == 0:
-		return account.earned - new(funds).getHoldings(account, class)
+		return income - new(funds).getHoldings(account, class)
 	}
 	funds := s.editFunds(row)
-	return account.earned - funds.getHoldings(account, class) + funds.getDeposits(account, class)
+	return income - funds.getHoldings(account, class) + funds.getDeposits(account, class)
+}
+
+// trackIncome adds earnings, or a negative invoice payment, to Shard.trackedIncomes.
+func (s *Shard) trackIncome(row *accountRow, class payword.Class, amount int64) {
+	if s.trackedIncomes != nil && s.trackedIncomes[row.key] != nil {
+		*s.trackedIncomes[row.key].Of(class) += amount
+	}
 }

@@ -73,6 +73,7 @@ func (s *Shard) redeemClaim(payeeIndex uint32, payee *accountRow, claim *op.Clai
 				Chain: payword.ChainID{PayerShard: claim.PayerShard, Generation: claim.Generation, PayeeShard: s.id, Sequence: claim.Sequence},
 			})
 		}
+		s.trackIncome(payee, class, value-fee)
 		s.addEarnings(payee, class, value-fee)
 	}
 	if claim.Final {

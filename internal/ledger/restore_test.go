@@ -103,6 +103,10 @@ func TestRefundOfARestoreReturnsToTheDepositsOrEarningsThatPaid(t *testing.T) {
 			}
 			return nil
 		}))
+		// Earnings of the other class are no use of this one's.
+		source := d.startDevice(makeAccountID(20))
+		d.fundAccount(source.account, payword.Cash+payword.Promo-testCase.class, 1e6)
+		d.redeemChain(source.openChain(payer, 10), 10, true)
 		expectEqual(t, "refunded credit", reconciler.Reconcile().RefundedCredit, 1200)
 		var reclaim op.Reclaim
 		result := d.applyOperation(&op.Adjust{Account: payer, Reference: d.makeReference(), Amount: -5000, Class: testCase.class})

@@ -34,6 +34,8 @@ type Shard struct {
 	// retainsOutbox makes Apply ignore acknowledgements. A Reconciler sets it,
 	// because the destination may lack the entries that applied the items.
 	retainsOutbox bool
+	// trackedIncomes has, for each payer that a Reconciler may refund, what it has earned since, less its invoice payments.
+	trackedIncomes map[[16]byte]*ClassAmounts
 
 	// scratch is nil unless an entry is being processed.
 	*scratch

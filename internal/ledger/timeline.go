@@ -231,11 +231,14 @@ func (s *Shard) readReserved(row *accountRow) ClassAmounts {
 // advanceTimeline takes what the account owes, and removes the steps that depend on no open chain.
 // The lot with newLotNumber, unless that is 0, belongs to the current operation.
 func (s *Shard) advanceTimeline(row *accountRow, t *timeline, newLotNumber uint32) {
-	if len(t.steps) > maxTimelineLength+1 {
-		t.detachFirstStep()
-	}
-	if t.hasCharge || slices.ContainsFunc(t.steps, func(step timelineStep) bool { return step.lotNumber != 0 && step.kind != stepGift }) {
+	needsCollection := t.hasCharge || slices.ContainsFunc(t.steps, func(step timelineStep) bool { return step.isCorrection() })
+	if needsCollection {
 		s.collectSteps(row, t, newLotNumber)
+	}
+	if excess := len(t.steps) - 1 - maxTimelineLength; excess > 0 {
+		if t.detachFirstSteps(excess); needsCollection {
+			s.collectSteps(row, t, 0)
+		}
 	}
 	s.removeFinalSteps(row, t)
 	if len(t.steps) == 1 && (!t.hasCharge || row.value.escrow == 0) && t.base.sumOverdueGifts() == 0 {
@@ -280,16 +283,20 @@ func (s *Shard) removeFinalSteps(row *accountRow, t *timeline) {
 		}
 	}
 	replay.storeHistories()
-	t.base, t.steps = replay.account, slices.Delete(t.steps, 0, count)
+	if t.base, t.steps = replay.account, slices.Delete(t.steps, 0, count); count > maxTimelineLength {
+		t.steps = slices.Clone(t.steps)
+	}
 	t.steps[0].chains = nil
 }
 
-// detachFirstStep makes the first step final, by moving the open chains before it into the next
+// detachFirstSteps makes the first count steps final, by moving the open chains before them into the next
 // segment. A correction or an expiry then keeps what it has taken, which leaves those chains funded.
-func (t *timeline) detachFirstStep() {
-	first, second := &t.steps[0], &t.steps[1]
-	second.escrow.Add(first.escrow)
-	if first.escrow, second.chains = (ClassAmounts{}), nil; first.isCorrection() {
-		first.amount = first.taken
+func (t *timeline) detachFirstSteps(count int) {
+	for index := range count {
+		step := &t.steps[index]
+		t.steps[count].escrow.Add(step.escrow)
+		if step.escrow = (ClassAmounts{}); step.isCorrection() {
+			step.amount = step.taken
+		}
 	}
 }

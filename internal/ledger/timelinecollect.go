@@ -34,9 +34,10 @@ func (s *Shard) collectSteps(row *accountRow, t *timeline, newLotNumber uint32) 
 		c.used = s.replayTimeline(row, t, Classes[:])
 	}
 	c.computeRanges()
+	isFinal := true
 	for index := range t.steps {
-		if t.steps[index].isCorrection() {
-			c.collectCorrection(index)
+		if isFinal = isFinal && t.steps[index].escrow == (ClassAmounts{}); t.steps[index].isCorrection() {
+			c.collectCorrection(index, isFinal)
 		}
 	}
 	if t.hasCharge {
@@ -76,14 +77,15 @@ func (c *collection) computeRanges() {
 	}
 }
 
-func (c *collection) collectCorrection(index int) {
+// collectCorrection leaves nothing pending if the step at index isFinal, which it is without open chains before it.
+func (c *collection) collectCorrection(index int, isFinal bool) {
 	step := &c.t.steps[index]
 	lotRow, available := c.lots.editRow(&c.versions, step.lotNumber-1), c.row.value.available.Of(step.class)
 	step.amount = max(step.taken, c.ranges[index].most)
 	amount := max(0, min(c.ranges[index].least-step.taken, *available))
 	*available, step.taken = *available-amount, step.taken+amount
 	pending := step.amount - step.taken
-	if !slices.ContainsFunc(c.t.steps[:index+1], func(earlier timelineStep) bool { return earlier.escrow != ClassAmounts{} }) {
+	if isFinal {
 		pending = 0
 	}
 	if step.kind == stepExpiry {

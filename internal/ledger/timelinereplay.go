@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"slices"
 
 	"github.com/novellastream/chunkpay/payword"
@@ -37,18 +38,15 @@ func (a *replayedAccount) computeNet() int64 {
 	return a.getHoldings(payword.Allowance) + a.getHoldings(payword.Cash) - a.debt
 }
 
-func (a *replayedAccount) sumGifts(includes func(gift) bool) (sum int64) {
-	for _, gift := range a.gifts {
-		if includes(gift) {
-			sum += gift.remaining
-		}
+// sumGifts returns the gifts that expire up to the Unix time end.
+func (a *replayedAccount) sumGifts(end int64) (sum int64) {
+	for index := 0; index < len(a.gifts) && a.gifts[index].expiresAt <= end; index++ {
+		sum += a.gifts[index].remaining
 	}
 	return sum
 }
 
-func (a *replayedAccount) sumOverdueGifts() int64 {
-	return a.sumGifts(func(gift gift) bool { return gift.expiresAt <= a.overdueUntil })
-}
+func (a *replayedAccount) sumOverdueGifts() int64 { return a.sumGifts(a.overdueUntil) }
 
 // debitCounter lowers counter by up to amount, and returns the rest of amount.
 func debitCounter(counter *int64, amount int64) int64 {
@@ -59,8 +57,11 @@ func debitCounter(counter *int64, amount int64) int64 {
 
 // usePromo takes amount from the gifts that expire after the Unix time start, other deposits and earnings. It returns the rest.
 func (a *replayedAccount) usePromo(amount, start int64) int64 {
-	spared, rest := a.sumGifts(func(gift gift) bool { return gift.expiresAt <= start }), amount
-	for index := range a.gifts {
+	if amount == 0 {
+		return 0
+	}
+	spared, rest := a.sumGifts(start), amount
+	for index := 0; index < len(a.gifts) && rest > 0; index++ {
 		if a.gifts[index].expiresAt > start {
 			rest = debitCounter(&a.gifts[index].remaining, rest)
 		}
@@ -183,7 +184,9 @@ func (r *timelineReplay) applyStep(step *timelineStep) stepOutcome {
 	case stepExpiry:
 		if index := slices.IndexFunc(account.gifts, func(gift gift) bool { return gift.lotNumber == step.lotNumber }); index >= 0 {
 			outcome.taken = min(step.amount, account.gifts[index].remaining)
-			account.gifts, change = slices.Delete(account.gifts, index, index+1), -outcome.taken
+			// The gift is among the first, so this moves few others.
+			copy(account.gifts[1:], account.gifts[:index])
+			account.gifts, change = account.gifts[1:], -outcome.taken
 		}
 	case stepCharge:
 		outcome.taken = step.amount
@@ -215,10 +218,10 @@ func (a *replayedAccount) correctDeposits(step *timelineStep) int64 {
 	}
 	if step.precedesVersion4 {
 		// It has already reduced the gifts.
-		return max(0, min(step.amount, deposits-a.sumGifts(func(gift) bool { return true })))
+		return max(0, min(step.amount, deposits-a.sumGifts(math.MaxInt64)))
 	}
 	rest := step.amount
-	for index := range a.gifts {
+	for index := 0; index < len(a.gifts) && rest > 0; index++ {
 		rest = debitCounter(&a.gifts[index].remaining, rest)
 	}
 	return min(step.amount, deposits)
