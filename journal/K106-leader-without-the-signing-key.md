@@ -7,6 +7,9 @@ redemptions, while `status` and `/readyz` were green.
 
 **Fix.** A broker that lacks the active key is degraded, so it hands its shards over, and it is not ready, which `status` reports with the reason.
 
+A later tester's lead showed the same for an earlier key that is still published, whose tokens would expire behind `unknown_key`. That degrades a broker too, but only if another has the key, so that its deletion everywhere
+does not end all handovers. `TestBrokerWithoutAnEarlierPublishedKeyLeadsNoShard` shows it.
+
 **A failed attempt.** Counting the key among the missing files also kept the rebuilt replica from being promoted, which left the shard with two voters. A replica needs no key to vote.
 
 **Test.** `TestBrokerWithoutTheSigningKeyLeadsNoShard`. The tester's `rolled-back-broker-lacks-key.sh` waits for that broker to lead again, which is the bug. A copy that omits this one wait exits with 0.

@@ -13,7 +13,7 @@ So a record that an earlier release has changed refuses every new ID until a req
 
 **Cost.** A program that adds brokers to an upgraded cluster needs `removed_ids` once. A tester noticed that this includes the `broker add` of 0.4.0, which checks no ID, so the refusal and the changelog name the new binary. A certificate that was supplied in advance for a later broker counts as a removal in that first report.
 
-**Related faults,** from testers' leads, each shown on real processes first. The settings accepted one broker ID twice. `broker remove` and `--retire-key` exited with 0 for an ID that had never existed, so a typing error
+**Related faults,** from testers' leads, each shown on real processes first. The settings accepted one broker ID twice, and a new broker at another's address. `broker remove` and `--retire-key` exited with 0 for an ID that had never existed, so a typing error
 looked like the removal of a dead host or a leaked key. Both can still be repeated.
 
 **Tests.** `TestAdminAPIRefusesAnOmittedMemberAndAUsedID`, `TestAdminAPIRefusesAnIDThatTheReleaseHasRemoved` and `TestCommandsRefuseAnIDThatNeverExistedOrIsRepeated`.

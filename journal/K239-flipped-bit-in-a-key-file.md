@@ -4,12 +4,13 @@
 
 **Cause.** Any bytes of the right length are a valid secret, and the files had no checksum.
 
-**Fix.** Each secret has one in a PEM header, which release 0.4 ignores. A service does not start with a damaged file, a running broker keeps the key that it has loaded, and `bundle` refuses to copy one.
+**Fix.** Each secret has one in a line before the PEM block, which release 0.4 ignores. A service does not start with a damaged file, a running broker keeps the key that it has loaded, and `bundle` refuses to copy one.
 `bundle` adds the checksum to the files of earlier releases, so the upgrade steps have every bundle sent once.
 
 | Option | Verdict |
 | --- | --- |
 | Digests in the replicated settings | A damaged leader would store the wrong one and stop the healthy brokers, and it does not cover gateways |
+| A PEM header | Tried first. It broke a script that reads a key by dropping the lines that start with a dash |
 | Services rewrite their files with a checksum | A rewrite that races with the deletion of a leaked key would bring it back |
 
 The operator's own copy of an earlier release's key stays without a checksum, so `bundle` trusts it as before. Private keys need none, since a damaged one makes signatures that fail.

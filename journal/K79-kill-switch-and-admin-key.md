@@ -16,3 +16,5 @@ A tester of this fix found that a broker which ran throughout kept the old token
 `TestRunningBrokerPassesOnAnOrderAfterARotationDuringTheOutage` shows that.
 
 `TestKillSwitchOutlastsItsAdminKey` shows it with real processes, and the tester's script passes.
+
+On a saturated host, `TestKillSwitchOutlastsARotationDuringTheOutage` once saw a change of the price arrive before the leader had stored the order. A change now stores it too, which `TestChangeStoresAnOrderThatTheRecordLacks` shows.

@@ -17,8 +17,12 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// rolloutLedgerTimeout is the time that the ledger has for a rollout before a signed order replaces it.
-const rolloutLedgerTimeout = 3 * time.Second
+const (
+	// rolloutLedgerTimeout is the time that the ledger has for a rollout before a signed order is sent.
+	rolloutLedgerTimeout = 3 * time.Second
+	// rolloutRetryTimeout is the further time for a rollout above 0, which the order may not bring about.
+	rolloutRetryTimeout = 15 * time.Second
+)
 
 // setRollout stores percent together with changeOthers, which may be nil, and also sends it to the
 // gateways as a signed order. That reaches them without a quorum, or while they are cut off.
@@ -52,6 +56,13 @@ func setRollout(command *cobra.Command, client *adminclient.Client, percent uint
 		outcome, err := killswitch.SendOrder(command.Context(), cluster, client, percent, setAtMillis)
 		if err != nil {
 			return errors.Join(ledgerErr, err)
+		}
+		if ledgerErr != nil && percent > 0 {
+			ctx, cancel := context.WithTimeout(command.Context(), rolloutRetryTimeout)
+			defer cancel()
+			client.PreferServingBroker(ctx)
+			client.RetryTimeout, setAtMillis = rolloutRetryTimeout, outcome.IssuedAtMillis
+			settings, ledgerErr = storeRollout(ctx, client, percent, &setAtMillis, changeOthers)
 		}
 		if ledgerErr != nil && len(outcome.Confirmed) > 0 {
 			if err := cluster.RecordRolloutOrder(percent, outcome.IssuedAtMillis); err != nil {

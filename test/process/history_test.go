@@ -170,6 +170,18 @@ func TestBackupFindsBrokersThatItsConfigurationLacks(t *testing.T) {
 	h.requireOutput("audit --offline", true, "Balanced: 1 accounts")
 }
 
+func TestBackupFindsBrokersInItsChangedFileIfNoKnownOneAnswers(t *testing.T) {
+	t.Parallel()
+	h := startOneShard(t)
+	h.createAccount(payword.Cash, 777)
+	outdated := *h.Config
+	outdated.Brokers = []config.Node{{ID: 9, AdminAddress: testutil.Must(h.ReserveAddresses(1))[0]}}
+	source := testutil.Must(adminclient.New(&outdated, "")).NewFeedClient()
+	writer := testutil.Must(archive.OpenWriter(filepath.Join(h.Config.Directory, "archive"), h.Config.ID, h.Config.ShardCount))
+	testutil.RequireNoError(t, errors.Join(writer.Fetch(h.ctx, source), writer.Close()))
+	h.requireOutput("audit --offline", true, "Balanced: 1 accounts")
+}
+
 func TestRestoreKeepsAReferenceWhoseEntryWasJustArchived(t *testing.T) {
 	t.Parallel()
 	h := startCluster(t)

@@ -221,6 +221,7 @@ func TestCommandsRefuseAnIDThatNeverExistedOrIsRepeated(t *testing.T) {
 	if refusal, _ := errors.AsType[*protocol.Error](err); refusal == nil || refusal.Reason != protocol.CodeInvalidArgument {
 		t.Errorf("settings with a repeated broker ID ended with %v, expected invalid_argument", err)
 	}
+	requireCode(t, h.admin.SetBroker(h.ctx, 8, admin.BrokerChange{Address: h.Config.Brokers[0].Address}), protocol.CodeInvalidArgument)
 	for line, expected := range map[string]string{"broker remove 9": "has no broker 9", "settings --retire-key 7 --price 300": "key 7 has never been published"} {
 		if output, err := h.runCommand(line); err == nil || !strings.Contains(output, expected) {
 			t.Errorf("%s ended with %v, expected a failure with %q: %s", line, err, expected, output)

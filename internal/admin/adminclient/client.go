@@ -64,6 +64,8 @@ type Client struct {
 
 	addresses []string
 	restore   config.Restore
+	// directory has the configuration file.
+	directory string
 	getToken  func() (string, error)
 	probeTLS  *tls.Config
 	http      *http.Client
@@ -85,7 +87,7 @@ func New(cluster *config.Cluster, token string) (*Client, error) {
 			return nil, err
 		}
 	}
-	client := &Client{RetryTimeout: DefaultRetryTimeout, restore: cluster.Restore, probeTLS: tlsConfig, getToken: getToken, http: &http.Client{
+	client := &Client{RetryTimeout: DefaultRetryTimeout, restore: cluster.Restore, directory: cluster.Directory, probeTLS: tlsConfig, getToken: getToken, http: &http.Client{
 		Transport: &http.Transport{
 			TLSClientConfig: tlsConfig, TLSHandshakeTimeout: connectTimeout,
 			DialContext: dialBroker,

@@ -14,6 +14,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/base/retry"
+	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/storage/history"
 	"github.com/novellastream/chunkpay/protocol"
@@ -175,6 +176,12 @@ func (f *FeedClient) refreshAddresses(ctx context.Context) []string {
 	_ = (&FeedClient{client: f.client, http: f.http}).requestFromAny(ctx, addresses, 0, "brokers", feedReadTimeout, func(body io.Reader, _ *ledger.Position) error {
 		return json.NewDecoder(io.LimitReader(body, admin.MaxBodySize)).Decode(&members)
 	})
+	// Every known broker may have been replaced since the last refresh. The brokers of another restore would refuse the client.
+	if current, err := config.Load(f.client.directory); err == nil && current.Restore == f.client.restore {
+		for _, broker := range current.Brokers {
+			members = append(members, broker.AdminAddress)
+		}
+	}
 	list.mutex.Lock()
 	defer list.mutex.Unlock()
 	for _, address := range members {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/durable"
@@ -29,8 +30,8 @@ func (c *Service) maintainHistory(ctx context.Context) {
 	verifiedAt, retriedAt, lastErrors := time.Now(), time.Now(), make([]string, len(c.Shards))
 	for sleep.For(ctx, historyInterval) == nil {
 		verifies, retriesLost := time.Since(verifiedAt) > historyVerifyInterval, time.Since(retriedAt) > lostFileRetryInterval
-		if active := c.Settings.GetActive(); active != nil && c.Settings.Keys.FindKey(active.KeyID) == nil {
-			c.Node.MarkDegraded(fmt.Sprintf("the file of ledger key %d is missing", active.KeyID))
+		if id, isMissing := c.findMissingKey(ctx); isMissing {
+			c.Node.MarkDegraded(fmt.Sprintf("the file of ledger key %d is missing", id))
 		}
 		for _, s := range c.Shards {
 			if verifies {
@@ -52,6 +53,25 @@ func (c *Service) maintainHistory(ctx context.Context) {
 			retriedAt = time.Now()
 		}
 	}
+}
+
+// findMissingKey returns the signing key if the broker lacks it, or else a published key that only other brokers have.
+// One that the operator has deleted everywhere must not keep every broker degraded.
+func (c *Service) findMissingKey(ctx context.Context) (id uint16, isMissing bool) {
+	active := c.Settings.GetActive()
+	if active == nil {
+		return 0, false
+	} else if c.Settings.Keys.FindKey(active.KeyID) == nil {
+		return active.KeyID, true
+	}
+	describeOnce := sync.OnceValue(func() []controlAnswer[description] { return c.describeBrokers(ctx) })
+	for _, key := range active.PublicKeys {
+		hasKey := func(answer controlAnswer[description]) bool { return containsKey(answer.result.PublicKeys, key) }
+		if c.Settings.Keys.FindKey(key.ID) == nil && slices.ContainsFunc(describeOnce(), hasKey) {
+			return key.ID, true
+		}
+	}
+	return 0, false
 }
 
 func (c *Service) fetchMissingFiles(ctx context.Context, s *shardstate.Shard) error {

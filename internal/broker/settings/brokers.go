@@ -33,6 +33,10 @@ func (s *storedSettings) recordBrokerChange(current *storedSettings, reportedIDs
 		if hasBroker(s.Brokers[:index], broker.ID) && !slices.Equal(s.Brokers, current.Brokers) {
 			return protocol.Errorf(protocol.CodeInvalidArgument, "brokers has ID %d more than once", broker.ID)
 		}
+		sharesAddress := func(other wire.BrokerAddress) bool { return other.Address == broker.Address && other.ID != broker.ID }
+		if !slices.Contains(current.Brokers, broker) && slices.ContainsFunc(s.Brokers, sharesAddress) {
+			return protocol.Errorf(protocol.CodeInvalidArgument, "address %s of broker %d belongs to another broker", broker.Address, broker.ID)
+		}
 	}
 	removedIDs := current.RemovedBrokerIDs
 	// Every removal raises the revision.

@@ -22,9 +22,7 @@ func (s *Store) maintainRecord(ctx context.Context) {
 	s.maintainWindows(&next, current.HasWindows, now)
 	s.adoptInstalledKey(&next)
 	s.recordSealDeadlines(ctx, &next, current.activatedAt)
-	if order := s.GetOrder(); order.IssuedAtMillis > max(next.RolloutSetAtMillis, next.Order.IssuedAtMillis) {
-		next.Order = auth.RolloutOrder{MaxPercent: order.MaxPercent, IssuedAtMillis: order.IssuedAtMillis}
-	}
+	next.adoptOrder(s.GetOrder())
 	record := encodeSettings(&next)
 	if current.HasWindows && bytes.Equal(record, encodeSettings(&current.storedSettings)) {
 		return
@@ -32,6 +30,13 @@ func (s *Store) maintainRecord(ctx context.Context) {
 	s.windowsRecord.Store(&record)
 	defer s.windowsRecord.Store(nil)
 	_ = s.storeSettings(ctx, current, &next) // The next poll repeats it.
+}
+
+// adoptOrder stores order, without its token, unless a setting or another order has followed it.
+func (s *storedSettings) adoptOrder(order auth.RolloutOrder) {
+	if order.IssuedAtMillis > max(s.RolloutSetAtMillis, s.Order.IssuedAtMillis) {
+		s.Order = auth.RolloutOrder{MaxPercent: order.MaxPercent, IssuedAtMillis: order.IssuedAtMillis}
+	}
 }
 
 // computeRollout returns the rollout within the limit of the stored order.

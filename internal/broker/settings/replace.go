@@ -2,6 +2,7 @@ package settings
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 
@@ -25,6 +26,9 @@ func (s *Store) Replace(ctx context.Context, request admin.SettingsRequest, getO
 		if slices.Contains(current.ChangeIDs, request.ChangeID) {
 			return new(current.Settings), nil // An earlier attempt has made this change, and others may have followed it.
 		}
+		if slices.Contains(current.RefusedChangeIDs, request.ChangeID) {
+			return nil, protocol.Errorf(protocol.CodeConflict, "another attempt of this call was refused; a new call needs a new %s", admin.HeaderCallID)
+		}
 		settings.Windows = settings.FillFrom(current.Windows)
 		settings.RolloutSetAtMillis = max(settings.RolloutSetAtMillis, current.RolloutSetAtMillis)
 		if bytes.Equal(encodeSettings(current.Settings), encodeSettings(settings)) {
@@ -44,16 +48,28 @@ func (s *Store) Replace(ctx context.Context, request admin.SettingsRequest, getO
 			failure = checkKeys(ctx, &current.Settings, &settings)
 		}
 		if failure == nil {
-			if next.ChangeIDs = current.ChangeIDs; request.ChangeID != "" {
-				next.ChangeIDs = slices.Concat(next.ChangeIDs[max(0, len(next.ChangeIDs)-maxChangeIDCount+1):], []string{request.ChangeID})
-			}
-			// A conflict here may be with an earlier attempt, or with maintainRecord.
-			if failure = s.storeSettings(ctx, current, next); failure != nil && failure.Reason == protocol.CodeConflict {
-				continue
-			}
+			next.ChangeIDs, next.RefusedChangeIDs = appendChangeID(current.ChangeIDs, request.ChangeID), current.RefusedChangeIDs
+		} else if failure.Reason.Retryable() || request.ChangeID == "" || request.Revision < current.Revision {
+			return &settings, failure
+		} else {
+			// A concurrent attempt could find the request valid, before the caller has stored this refusal.
+			next = new(storedSettings)
+			_ = next.decode(current.record) // Activate has decoded it.
+			next.RefusedChangeIDs = appendChangeID(next.RefusedChangeIDs, request.ChangeID)
 		}
-		return &settings, failure
+		// A conflict here may be with another attempt, or with maintainRecord.
+		if storeFailure := s.storeSettings(ctx, current, next); storeFailure == nil || storeFailure.Reason != protocol.CodeConflict {
+			return &settings, cmp.Or(storeFailure, failure)
+		}
 	}
+}
+
+// appendChangeID returns the last maxChangeIDCount of ids and id, which may be empty.
+func appendChangeID(ids []string, id string) []string {
+	if id == "" {
+		return ids
+	}
+	return slices.Concat(ids[max(0, len(ids)-maxChangeIDCount+1):], []string{id})
 }
 
 // buildNextSettings returns the record that changes current to settings, or the reason to refuse that.
@@ -75,6 +91,7 @@ func (s *Store) buildNextSettings(current *Active, settings *admin.Settings, ord
 	next.AwaitsKeyCheck = current.AwaitsKeyCheck && settings.KeyID == current.KeyID
 	if settings.RolloutSetAtMillis == current.RolloutSetAtMillis {
 		next.Order = current.Order
+		next.adoptOrder(order)
 	}
 	now, isTimeAgreed := s.Clock.Read()
 	if settings.Windows != current.Windows && (!current.HasWindows || !isTimeAgreed) {

@@ -58,6 +58,8 @@ type storedSettings struct {
 	AwaitsKeyCheck bool `json:"awaits_key_check,omitempty"`
 	// ChangeIDs has the admin.SettingsRequest.ChangeID of the latest changes, oldest first.
 	ChangeIDs []string `json:"change_ids,omitempty"`
+	// RefusedChangeIDs has those of the latest refused changes that could have become valid, oldest first.
+	RefusedChangeIDs []string `json:"refused_change_ids,omitempty"`
 	// RemovedBrokerIDs has the latest IDs that have left Brokers, oldest first.
 	RemovedBrokerIDs []uint16 `json:"removed_broker_ids,omitempty"`
 	// HasAllRemovals is false if a release before 0.5.0 has written the record, and nobody has reported its removals.
@@ -271,6 +273,10 @@ func (s *Store) Activate(stamp uint64, record []byte) *protocol.Error {
 	settings := &Active{Stamp: stamp, activatedAt: time.Now(), record: record}
 	if err := settings.decode(record); err != nil {
 		return protocol.Errorf(protocol.CodeUnsupportedVersion, "version %d of the settings: %v", uint32(stamp), err)
+	}
+	// A refusal changes only the record, and must not delay recordSealDeadlines.
+	if current := s.active.Load(); current != nil && current.Revision == settings.Revision && current.Stamp>>32 == stamp>>32 {
+		settings.activatedAt = current.activatedAt
 	}
 	if windows := settings.Windows; settings.Revision == 0 {
 		settings.Settings = *s.buildDefaultSettings()

@@ -178,18 +178,21 @@ func TestJoinReplacesOnlyTheTokenOfTheBackupsEnvironment(t *testing.T) {
 func TestBundleProtectsTheSecretsOfAnEarlierReleaseWithAChecksum(t *testing.T) {
 	cluster, host := createCluster(t), t.TempDir()
 	const name = "keys/account.key"
-	editKey := func(directory string, edit func(*pem.Block)) {
-		block, _ := pem.Decode(testutil.Must(os.ReadFile(filepath.Join(directory, name))))
-		edit(block)
-		testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), pem.EncodeToMemory(block), 0o600))
+	editKey := func(directory string, edit func(checksumLine []byte, block *pem.Block) []byte) {
+		data := testutil.Must(os.ReadFile(filepath.Join(directory, name)))
+		block, _ := pem.Decode(data)
+		prefix := edit(data[:bytes.Index(data, []byte("-----BEGIN"))], block)
+		testutil.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), slices.Concat(prefix, pem.EncodeToMemory(block)), 0o600))
 	}
-	flipBit := func(block *pem.Block) { block.Bytes[0] ^= 1 }
-	editKey(cluster.Directory, func(block *pem.Block) { block.Headers = nil })
+	editKey(cluster.Directory, func([]byte, *pem.Block) []byte { return nil })
 	testutil.RequireNoError(t, installBundle(writeBundle(t, cluster, "broker-1"), host))
 	installed := testutil.Must(config.Load(host))
 	testutil.RequireEqual(t, "key", string(testutil.Must(installed.LoadAccountKey())), string(testutil.Must(cluster.LoadAccountKey())))
 
-	editKey(host, flipBit)
+	editKey(host, func(checksumLine []byte, block *pem.Block) []byte {
+		block.Bytes[0] ^= 1
+		return checksumLine
+	})
 	_, err := installed.LoadAccountKey()
 	requireError(t, err, "account.key is damaged")
 	requireError(t, bundle.Write(io.Discard, installed, config.Identity{Role: config.RoleBroker, ID: 1}), "account.key is damaged")

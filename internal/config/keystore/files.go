@@ -70,7 +70,7 @@ func readPEM(path string) ([]byte, error) {
 	if block == nil {
 		return nil, fmt.Errorf("%s holds no PEM block", path)
 	}
-	return block.Bytes, verifyChecksum(path, block)
+	return block.Bytes, verifyChecksum(path, data, block)
 }
 
 // CreateSigningKey stores a new Ed25519 key, and returns its public part.

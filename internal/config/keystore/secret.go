@@ -1,29 +1,31 @@
 package keystore
 
 import (
+	"bytes"
 	"crypto/rand"
 	"crypto/sha256"
-	"encoding/hex"
 	"encoding/pem"
 	"fmt"
 	"os"
+	"slices"
 )
 
-// Any bytes are a valid secret, so only a checksum shows damage. It is a PEM header, which releases
-// before 0.5.0 ignore, and which their files lack.
-const secretBlockType, checksumHeader = "CHUNKPAY SECRET", "Checksum"
+// Any bytes are a valid secret, so only a checksum shows damage. It is a line before the PEM block, which releases
+// before 0.5.0 ignore, and which their files lack. The dashes hide it from tools that drop such lines to get the base64.
+const secretBlockType, checksumPrefix = "CHUNKPAY SECRET", "-- checksum "
 
-func computeChecksum(secret []byte) string {
+func formatChecksumLine(secret []byte) []byte {
 	digest := sha256.Sum256(append([]byte("chunkpay key checksum"), secret...))
-	return hex.EncodeToString(digest[:8])
+	return fmt.Appendf(nil, "%s%x", checksumPrefix, digest[:8])
 }
 
 func encodeSecret(secret []byte) []byte {
-	return pem.EncodeToMemory(&pem.Block{Type: secretBlockType, Headers: map[string]string{checksumHeader: computeChecksum(secret)}, Bytes: secret})
+	return slices.Concat(formatChecksumLine(secret), []byte("\n"), pem.EncodeToMemory(&pem.Block{Type: secretBlockType, Bytes: secret}))
 }
 
-func verifyChecksum(path string, block *pem.Block) error {
-	if stored, found := block.Headers[checksumHeader]; found && stored != computeChecksum(block.Bytes) {
+// verifyChecksum checks the block that was decoded from data, the content of the file at path.
+func verifyChecksum(path string, data []byte, block *pem.Block) error {
+	if bytes.HasPrefix(data, []byte(checksumPrefix)) && !bytes.HasPrefix(data, formatChecksumLine(block.Bytes)) {
 		return fmt.Errorf("%s is damaged, because its checksum does not match; replace it with another copy, on a host by sending its bundle again", path)
 	}
 	return nil
@@ -50,7 +52,7 @@ func (f Files) ReadSecret(name string, size int) ([]byte, error) {
 func ReadKeyForCopy(path string) ([]byte, error) {
 	data, err := os.ReadFile(path)
 	if block, _ := pem.Decode(data); err == nil && block != nil && block.Type == secretBlockType {
-		return encodeSecret(block.Bytes), verifyChecksum(path, block)
+		return encodeSecret(block.Bytes), verifyChecksum(path, data, block)
 	}
 	return data, err
 }
