@@ -4,8 +4,8 @@
 
 **Cause.** The command gives the ledger 3 s before it sends a signed order, and a cut-off broker takes as long to refuse, so no other was asked. It then took the order for a success, although an order cannot raise the rollout.
 
-**Fix.** It first asks all brokers at once, and uses the first that reads the settings. A longer timeout would have delayed the kill switch. That was not enough on a saturated host, where the test saw a serving ledger miss the 3 s, so a value above 0 gets 15 s more after the order. Without the ledger, `--rollout 100` fails.
-A value between 0 and 100 still exits with 0 then, with a note, because it does limit the rollout, and the command cannot read whether the stored one is lower.
+**Fix.** It first asks all brokers at once, and uses the first that reads the settings. A longer timeout would have delayed the kill switch. That was not enough on a saturated host, where the test saw a serving ledger miss the 3 s, so a value above 0 gets 15 s more after the order. Without the ledger, the command notes that an order cannot raise the stored rollout.
+A first version made `--rollout 100` fail then. That was wrong, because it does lift an earlier order, and the command cannot read whether the stored rollout is lower. `TestKillSwitchNeedsNoLedger` showed it.
 
 **Cost.** One more read of the settings at each broker, and 15 s more before such a command ends during an outage.
 

@@ -94,7 +94,7 @@ func storeRollout(ctx context.Context, client *adminclient.Client, percent uint8
 	}
 }
 
-// reportOrder fails if no gateway has the order, or if percent or other changes have needed the ledger.
+// reportOrder fails if no gateway has the order, or if other changes have needed the ledger.
 func reportOrder(command *cobra.Command, outcome *killswitch.Outcome, percent uint8, ledgerErr error, hasOtherChanges bool) error {
 	for _, address := range slices.Sorted(maps.Keys(outcome.Failures)) {
 		command.PrintErrf("The gateway at %s has not confirmed the order: %s\n", address, outcome.Failures[address])
@@ -107,10 +107,8 @@ func reportOrder(command *cobra.Command, outcome *killswitch.Outcome, percent ui
 			"The others get it from any broker that they reach. It holds until the next `chunkpay settings --rollout`.\n",
 			percent, len(outcome.Confirmed), len(outcome.Confirmed)+len(outcome.Failures))
 	})
-	if percent == 100 {
-		return errors.Join(err, fmt.Errorf("the rollout may not be stored, and a signed order cannot raise it; repeat the command once the ledger serves: %w", ledgerErr))
-	} else if percent > 0 {
-		command.PrintErrln("An order cannot raise the stored rollout. If that is lower, repeat the command once the ledger serves.")
+	if percent > 0 {
+		command.PrintErrln("An order replaces earlier ones, but cannot raise the stored rollout. If that is lower, repeat the command once the ledger serves.")
 	}
 	if hasOtherChanges {
 		return errors.Join(err, fmt.Errorf("the other settings need the ledger: %w", ledgerErr))

@@ -126,8 +126,6 @@ func TestRolloutIsStoredDespiteAnIsolatedBroker(t *testing.T) {
 		h.requireOutput(fmt.Sprint("settings --rollout ", percent), true, "")
 		testutil.RequireEqual(t, "rollout", testutil.Must(serving.GetSettings(h.ctx)).RolloutPercent, percent)
 	}
-	testutil.RequireNoError(t, h.Kill(cluster.Broker(2)))
-	h.requireOutput("settings --rollout 100", false, "a signed order cannot raise it")
 }
 
 func TestBrokerChangeThatWasDelayedAfterItsStartUndoesNoLaterOne(t *testing.T) {

@@ -40,10 +40,12 @@ func New[Content any](load func() (Content, error)) (*Value[Content], error) {
 
 // Get loads the content again if it is older than MaxAge. If that fails, as it
 // does while files are being copied, the previous content stays in use.
-func (v *Value[Content]) Get() Content {
+func (v *Value[Content]) Get() Content { return v.getWithin(MaxAge) }
+
+func (v *Value[Content]) getWithin(maxAge time.Duration) Content {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if time.Since(v.loadedAt) < MaxAge {
+	if time.Since(v.loadedAt) < maxAge {
 		return v.content
 	}
 	content, err := v.load()
@@ -59,11 +61,25 @@ func (v *Value[Content]) Get() Content {
 // Peek is Get for a caller that must not wait for the file system. It loads in the
 // background, so only a later call returns the change.
 func (v *Value[Content]) Peek() Content {
-	if last := v.peekedAt.Load(); last != nil && time.Since(*last) >= MaxAge && v.peekedAt.CompareAndSwap(last, nil) {
+	v.startLoad(MaxAge)
+	return *v.latest.Load()
+}
+
+// PeekAfterLoad is Peek after a load, for which it waits for at most timeout.
+func (v *Value[Content]) PeekAfterLoad(timeout time.Duration) Content {
+	v.startLoad(0)
+	for deadline := time.Now().Add(timeout); v.peekedAt.Load() == nil && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+	return *v.latest.Load()
+}
+
+// startLoad loads the content in the background, unless it is younger than maxAge or being loaded.
+func (v *Value[Content]) startLoad(maxAge time.Duration) {
+	if last := v.peekedAt.Load(); last != nil && time.Since(*last) >= maxAge && v.peekedAt.CompareAndSwap(last, nil) {
 		go func() {
-			v.latest.Store(new(v.Get()))
+			v.latest.Store(new(v.getWithin(maxAge)))
 			v.peekedAt.Store(new(time.Now()))
 		}()
 	}
-	return *v.latest.Load()
 }

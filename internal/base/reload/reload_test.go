@@ -22,3 +22,18 @@ func TestGetKeepsTheLastLoadedContent(t *testing.T) {
 		testutil.RequireEqual(t, "content after a failed load", value.Get(), 2)
 	})
 }
+
+func TestPeekAfterLoadSeesAChangeAtOnceUnlessTheLoadBlocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		contents := make(chan int, 2)
+		contents <- 1
+		contents <- 2
+		value, _ := New(func() (int, error) { return <-contents, nil })
+		for range 2 {
+			if content := value.PeekAfterLoad(MaxAge / 10); content != 2 {
+				t.Errorf("content is %d, expected 2", content)
+			}
+		}
+		close(contents)
+	})
+}

@@ -39,10 +39,10 @@ type Network struct {
 	ReadFallbackClock func() time.Time
 	usesFallbackClock *atomic.Bool
 
-	tls        *reload.Value[*tls.Config]
-	dialer     proxy.ContextDialer
-	getRestore func() config.Restore
-	addresses  *addressSelector
+	tls                           *reload.Value[*tls.Config]
+	dialer                        proxy.ContextDialer
+	getRestore, getRestoreForDial func() config.Restore
+	addresses                     *addressSelector
 }
 
 func loadNodeTLS(cluster *config.Cluster, identity config.Identity) (*tls.Config, error) {
@@ -69,8 +69,9 @@ func LoadNetwork(cluster *config.Cluster, identity config.Identity) (*Network, e
 	if err != nil {
 		return nil, err
 	}
+	getRestore, getRestoreForDial := followRestore(cluster, identity)
 	network := &Network{
-		Identity: identity, tls: settings, dialer: new(resolve.Dialer), getRestore: followRestore(cluster, identity),
+		Identity: identity, tls: settings, dialer: new(resolve.Dialer), getRestore: getRestore, getRestoreForDial: getRestoreForDial,
 		addresses: &addressSelector{prefersReplicated: map[uint16]bool{}}, usesFallbackClock: new(atomic.Bool),
 	}
 	if address := os.Getenv(ProxyVariable); address != "" {
@@ -99,7 +100,7 @@ func (n *Network) DialBroker(ctx context.Context, broker config.Node, protocol s
 	if n.WrapSocket != nil {
 		raw = n.WrapSocket(raw)
 	}
-	settings, restore := n.tls.Get().Clone(), n.getRestore()
+	settings, restore := n.tls.Get().Clone(), n.getRestoreForDial()
 	settings.ServerName, settings.NextProtos = identity.FormatServerName(), []string{formatProtocol(protocol, restore)}
 	if raw = rawsocket.Wrap(raw); n.Identity.Role == config.RoleGateway {
 		raw = &restoreBoundConnection{raw, restore, n.getRestore}

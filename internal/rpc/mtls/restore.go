@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/reload"
 	"github.com/novellastream/chunkpay/internal/config"
@@ -14,6 +15,9 @@ import (
 // After a restore, every ALPN name ends in restoreSeparator and the config.Restore of the client.
 // A broker of a release that knows no restores therefore fails the handshake.
 const restoreSeparator = "/"
+
+// dialLoadTimeout is the time by which a blocked configuration file delays a dial.
+const dialLoadTimeout = 100 * time.Millisecond
 
 // OtherRestoreError reports a node whose configuration has another restore than the broker's.
 type OtherRestoreError struct {
@@ -26,16 +30,18 @@ func (e *OtherRestoreError) Error() string {
 }
 
 // followRestore returns the function that gives the restore of a node. That of a broker belongs to its
-// open disk. A gateway keeps running through a restore, and follows its configuration file.
-func followRestore(cluster *config.Cluster, identity config.Identity) func() config.Restore {
+// open disk. A gateway keeps running through a restore, and follows its configuration file. It reads that
+// again in getForDial, because a connection that is dialed with an outdated restore fails with its requests a second later.
+func followRestore(cluster *config.Cluster, identity config.Identity) (get, getForDial func() config.Restore) {
 	if identity.Role == config.RoleGateway {
 		current, err := reload.New(func() (*config.Cluster, error) { return config.Load(cluster.Directory) })
 		if err == nil {
-			return func() config.Restore { return current.Peek().Restore }
+			return func() config.Restore { return current.Peek().Restore }, func() config.Restore { return current.PeekAfterLoad(dialLoadTimeout).Restore }
 		}
 	}
 	restore := cluster.Restore
-	return func() config.Restore { return restore }
+	get = func() config.Restore { return restore }
+	return get, get
 }
 
 // restoreBoundConnection is a gateway's connection to a broker. It fails once the gateway's
