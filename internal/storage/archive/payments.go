@@ -151,13 +151,18 @@ func (w *Writer) updateGraphs() error {
 func (w *Writer) writeGraph() error {
 	b, start, content := &w.graphs, time.Now(), w.getGraphCatalog()
 	previous := content.Files
+	var replayers []*replayer
 	for id, shard := range w.shards {
+		replayers = append(replayers, shard.indexer.replayer)
 		if end := time.UnixMilli(shard.indexer.recorder.GetCatalog().Open.EndMillis).UTC(); id == 0 || end.Before(content.Until) {
 			content.Until = end
 		}
 		if shard.indexer.startTime.After(content.Since) {
 			content.Since = shard.indexer.startTime
 		}
+	}
+	if clusterStart, found := findStartIfAnyIsEmpty(replayers); found {
+		content.Until = clusterStart
 	}
 	content.Files, content.Cursors = slices.Clone(previous), b.cursors
 	record := b.stored

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -281,7 +280,9 @@ func (a *Archive) replayPayments(ctx context.Context, payments *Payments) error 
 	since := payments.Since
 	replayers := a.newReplayers(func(file snapshotFile) bool { return file.isWrittenBefore(since) })
 	var mutex sync.Mutex
+	var ledgers []*ledger.Shard
 	for _, r := range replayers {
+		ledgers = append(ledgers, r.state)
 		r.recorder.SetObserver(func(event *ledger.Event) {
 			if event.TimeMillis >= since.UnixMilli() {
 				mutex.Lock()
@@ -301,25 +302,24 @@ func (a *Archive) replayPayments(ctx context.Context, payments *Payments) error 
 	for _, r := range replayers {
 		err = errors.Join(err, errors.Join(r.damage...))
 	}
-	payments.Until = findCoveredTime(replayers)
+	payments.Until = findEarliestTime(ledgers)
+	if start, found := findStartIfAnyIsEmpty(replayers); found {
+		payments.Until = start
+	}
 	return err
 }
 
-// findCoveredTime returns the time up to which all replayers have come. A shard has its first
-// entry within a second of serving, so one without entries has come to the start of the cluster.
-func findCoveredTime(replayers []*replayer) time.Time {
-	var ledgers []*ledger.Shard
-	startMillis := int64(math.MaxInt64)
+// findStartIfAnyIsEmpty returns the time of the first entry, if some replayers have had entries and others none. A
+// shard has its first entry within a second of serving, so one without entries is archived up to the start of the cluster.
+func findStartIfAnyIsEmpty(replayers []*replayer) (start time.Time, found bool) {
+	var startMillis []int64
 	for _, r := range replayers {
 		if catalog := r.recorder.GetCatalog(); r.state.Position().EntryCount > 0 {
-			ledgers, startMillis = append(ledgers, r.state), min(startMillis, append(slices.Clip(catalog.Closed), catalog.Open)[0].StartMillis)
+			startMillis = append(startMillis, append(slices.Clip(catalog.Closed), catalog.Open)[0].StartMillis)
 		}
 	}
-	switch len(ledgers) {
-	case len(replayers):
-		return findEarliestTime(ledgers)
-	case 0:
-		return time.UnixMilli(0).UTC()
+	if len(startMillis) == 0 || len(startMillis) == len(replayers) {
+		return start, false
 	}
-	return time.UnixMilli(startMillis).UTC()
+	return time.UnixMilli(slices.Min(startMillis)).UTC(), true
 }
