@@ -96,9 +96,9 @@ Why the testers' script had taken only 100 to 110 s was not traced. The cost is 
 
 ## What remains
 
-The queue still fills, and a wave whose queue fills at its very end would need about 160 s by the figures above. 
-With a queue of 20 s, the testers' script took 100 to 110 s. But `TestCongestionEnds`, whose fault starts 25 s later, had 95% connected only after 181 to 188 s in six runs, and after 245 s in one before these fixes. Its queue stayed full for about 150 s instead of 80.
-That difference was not traced. The case is expected to fail, and CI does not run it. A last restart behind a queue of 2 s needed 450 s, and its count fell once by 27 viewers, which fails its test.
+With the final rule, `TestCongestionEnds` passed directly with all four queues, and behind HAProxy and nginx with 20 s. With that queue, 95% were served after 109 to 112 s.
+Each case ran once, not three times, and the queue of 10 s was not run again behind the proxies. The restart behind a queue of 2 s also ran once, so its steady rise is not firm.
+A join wave can still fill the queue. It then took 136 s, and a wave whose queue fills at its very end would need about 160 s by the figures above, which no run has shown.
 
 ## Tests
 
