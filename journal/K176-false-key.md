@@ -68,3 +68,6 @@ rewrites or withholds its playlists. The changelog has the step for each. An enc
 **Tests.** `internal/media/playlist/testdata/keys.txt` has 15 cases with their exact output, which both implementations run. `TestStitcherChoosesOnlyTheKeyURIOfAnEncryptedTitle`, `TestStitcherCannotGiveAnAdvertAKey` and
 `TestMissingOrRewrittenPlaylistOfAClearTitleDoesNotAdmitAKey` cover the three remainders in `watch`, and fail without the change. In `web/test/stitched-keys.test.js`, hls.js, Shaka and video.js play an encrypted title around a clear advert although the stitcher gives false IVs.
 `web/test/keys.test.js` checks 20,000 seeded playlists against the parser of hls.js. With ffmpeg, each of the three remainders gave 15 foreign frames before the change, and none after it. No real DRM system was run.
+
+**A regression of the final fix,** found by a tester (a model). A title without key tables was refused if the paths of its segments had an imported variable. `watch` and the page now take the variables from the signed top playlist.
+`TestSignedKeysAreFoundInEveryFormOfTitle` has such a path, and failed without the change. The page's part is shown only by the tester's script, which publishes with release 0.4.0.

@@ -21,3 +21,6 @@ and ffmpeg still play adverts in single files. The reproduction now decodes no f
 **After a second test.** A tester (a model) composed a video in dash.js with a space at the end of each `mediaRange`. The page could not parse that header and skipped its check, and the browser then trimmed it.
 A page now refuses an advert's range that it cannot parse. `watch` refuses such an MPD, but passed on other forms of the header, such as a list. It now removes them, so the player gets the whole file.
 Both tests have these forms, and failed without the change. The tester's script passes.
+
+**A regression of this fix,** found by the same tester. `watch` waited for a relayed advert as for the title, so an advert host that answered 503 stalled playback for 5 minutes a segment. A stitched HLS advert now gets one attempt,
+without the delays for a failed host, and only a broken body is repeated, for 5 s. `TestOutageOfAnAdvertHostReachesThePlayer` failed without the change, and the tester's script passes.

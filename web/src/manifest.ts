@@ -65,6 +65,8 @@ export class Manifest {
 
   private constructor(
     private readonly root: Bytes,
+    /** The path of the top playlist. */
+    readonly entry: string,
     private readonly tracks: Track[],
     private readonly fetchFile: FetchFile,
   ) {
@@ -89,12 +91,12 @@ export class Manifest {
     if (!(await Promise.all(verifiers.map(async (verify) => verify(signed, signature)))).includes(true)) {
       throw new ChunkpayError("integrity", `no publisher key signed ${ROOT_PATH}`);
     }
-    const [name] = [decoder.readString(), decoder.readString()];
+    const [name, entry] = [decoder.readString(), decoder.readString()];
     if (name !== title) {
       throw new ChunkpayError("integrity", `${ROOT_PATH} is signed for title ${name}, expected ${title}`);
     }
     const tracks = decoder.readList((index) => decodeTrack(decoder, index));
-    return new Manifest(root, tracks, fetchFile);
+    return new Manifest(root, entry, tracks, fetchFile);
   }
 
   /** The URL references of the directories in which the signed playlists name the title's files. */

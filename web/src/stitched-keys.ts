@@ -38,11 +38,15 @@ export class StitchedKeys {
     let refusal: ChunkpayError | undefined;
     let missingPath: string | undefined;
     for (const path of await manifest.listSignedKeyPaths(chunk?.track)) {
-      const uri = path.split("/").map(encodeURIComponent).join("/");
-      const signedText = await this.#loadSigned(manifest, path, uri);
+      const signedText = await this.#loadSigned(manifest, path);
+      const signedUrl = new URL(encodePath(path), this.cdn.titleUrl).href;
+      const variables = new Map<string, string>();
+      // Without the top playlist, a variable stays in the URIs, which does no harm in a query.
+      if (signedText?.includes("IMPORT="))
+        defineVariables((await this.#loadSigned(manifest, manifest.entry)) ?? "", signedUrl, variables);
       if (signedText === undefined) missingPath ??= path;
       try {
-        const signed = listKeys(signedText ?? "", new URL(uri, this.cdn.titleUrl).href, identifyFile);
+        const signed = listKeys(signedText ?? "", signedUrl, identifyFile, variables);
         const rewritten = applySignedKeys(stitched, signed);
         if (rewritten) return rewritten;
       } catch (error) {
@@ -56,13 +60,17 @@ export class StitchedKeys {
   }
 
   /** Resolves to undefined if the CDN refuses or alters the playlist or key table `path`. An outage rejects. */
-  async #loadSigned(manifest: Manifest, path: string, uri: string): Promise<string | undefined> {
+  async #loadSigned(manifest: Manifest, path: string): Promise<string | undefined> {
     const [first, ...rest] = await manifest.findChunks(path, { start: 0, end: Infinity });
     if (!first) return undefined;
     // The browser's cache may hold an earlier publication, and a CDN may guard the whole directory of a premium rendition.
     for (const isRepeated of [false, true]) {
       try {
-        const data = await this.cdn.fetchManifestFile(uri, isRepeated, isRepeated && manifest.isPremiumTrack(path));
+        const data = await this.cdn.fetchManifestFile(
+          encodePath(path),
+          isRepeated,
+          isRepeated && manifest.isPremiumTrack(path),
+        );
         await verifyFile([first, ...rest], data);
         return decodeText(data);
       } catch (error) {
@@ -75,4 +83,8 @@ export class StitchedKeys {
     }
     return undefined;
   }
+}
+
+function encodePath(path: string): string {
+  return path.split("/").map(encodeURIComponent).join("/");
 }

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/media/playlist"
 	"github.com/novellastream/chunkpay/manifest"
@@ -16,6 +17,8 @@ import (
 const (
 	// maxAdvertRangeSize bounds the memory of one request. It is 10 s of video at 50 Mbit/s.
 	maxAdvertRangeSize = 64 << 20
+	// advertRetryTimeout bounds the repeats of a broken response for a stitched HLS advert.
+	advertRetryTimeout = 5 * time.Second
 	tsPacketSize       = 188
 )
 
@@ -27,6 +30,12 @@ var (
 	tsSegmentPrefixes = []string{"\x47\x40\x00", "\x47\x60\x00", "\x47\x40\x11", "\x47\x60\x11"}
 )
 
+// isStitchedHLSAdvert reports whether the player would load current directly if it had no range. The Viewer does not
+// wait for the host of such an advert, because a player that gets an error skips it, and plays the title.
+func (v *Viewer) isStitchedHLSAdvert(current *exchange) bool {
+	return v.stitching != nil && current.mayBeUnlisted && (current.hasStitchedRange || current.isUnknown && !v.hasServedMPD.Load() && !playlist.IsMPDPath(v.entryURL.Path))
+}
+
 // serveAdvertRange relays a range of an advert if it starts a file, a segment or an index. Otherwise a stitcher
 // could compose any video from the files of an honest advert host, as checkStitchedRange explains.
 // The range is read whole, because a player would resume a broken response in the middle of a segment.
@@ -37,7 +46,11 @@ func (v *Viewer) serveAdvertRange(current *exchange, start, last int64) error {
 	}
 	var data []byte
 	var header http.Header
-	err := retryWhileUnavailable(current.request.Context(), outageTimeout, func() (err error) {
+	timeout := outageTimeout
+	if v.isStitchedHLSAdvert(current) {
+		timeout = advertRetryTimeout
+	}
+	err := retryWhileUnavailable(current.request.Context(), timeout, func() (err error) {
 		data, header, err = v.fetchRange(current, start, min(last-start, maxAdvertRangeSize)+1)
 		return err
 	})
@@ -71,6 +84,9 @@ func (v *Viewer) fetchRange(current *exchange, start, size int64) ([]byte, http.
 		return nil, nil, err
 	}
 	defer response.Body.Close()
+	if response.StatusCode >= http.StatusTooManyRequests && v.isStitchedHLSAdvert(current) {
+		return nil, nil, fmt.Errorf("HTTP status %d", response.StatusCode)
+	}
 	if err := manifest.CheckHTTPStatus(response.StatusCode); err != nil {
 		return nil, nil, err
 	}

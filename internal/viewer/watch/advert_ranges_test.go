@@ -1,6 +1,7 @@
 package watch_test
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/media/playlist"
@@ -116,5 +118,25 @@ func TestPackagedAdvertsWithRangesPlayInAStitchedDocument(t *testing.T) {
 				t.Errorf("the %d frames through the viewer differ from the %d from the advert host, or are too few", len(frames), len(expected))
 			}
 		})
+	}
+}
+
+func TestOutageOfAnAdvertHostReachesThePlayer(t *testing.T) {
+	adverts := startCDN(t)
+	adverts.setIntercept(func(writer http.ResponseWriter, _ *http.Request) bool {
+		writer.Header().Set("Retry-After", "60")
+		writer.WriteHeader(http.StatusServiceUnavailable)
+		return true
+	})
+	advertURL := listURLs(t, newAdvertFixture(t, adverts.URL, formatMedia("#EXT-X-BYTERANGE:100@0", adverts.URL+"/a")).startEntry(t))[0]
+	for _, byteRange := range []string{"bytes=0-99", "bytes=0-99", "bytes=0-"} {
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		request := testutil.Must(http.NewRequestWithContext(ctx, http.MethodGet, advertURL, nil))
+		request.Header.Set("Range", byteRange)
+		response, err := http.DefaultClient.Do(request)
+		cancel()
+		testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, response.Body.Close())
+		testutil.RequireEqual(t, "class of the status for "+byteRange, response.StatusCode/100, 5)
 	}
 }

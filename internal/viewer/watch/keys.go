@@ -75,11 +75,11 @@ func (v *Viewer) identifyPlayerFile(served *servedPlaylist, target *url.URL) str
 	return "//" + httpsource.DescribeURL(target)
 }
 
-// loadSignedKeys fetches and verifies the title's playlist or key table path.
-func (v *Viewer) loadSignedKeys(served *servedPlaylist, path string) (*playlist.KeyedPlaylist, error) {
+// loadSignedPlaylist fetches and verifies the title's playlist or key table path.
+func (v *Viewer) loadSignedPlaylist(served *servedPlaylist, path string) (*playlist.Document, error) {
 	ctx, current := served.request.Context(), *served.exchange
-	current.resource = resource{titlePath: path, logicalURL: httpsource.JoinPath(v.routes.titleURL, path)}
-	current.upstream = v.routes.addTitleQuery(current.logicalURL)
+	current.resource = resource{titlePath: path}
+	current.upstream = v.routes.addTitleQuery(httpsource.JoinPath(v.routes.titleURL, path))
 	text, _, err := v.fetchText(&current, []*url.URL{current.upstream}, outageTimeout, manifest.MaxPlaylistSize)
 	if err == nil {
 		err = retryWhileUnavailable(ctx, outageTimeout, func() error { return v.Title.VerifyFile(ctx, path, text) })
@@ -87,12 +87,26 @@ func (v *Viewer) loadSignedKeys(served *servedPlaylist, path string) (*playlist.
 	if err != nil {
 		return nil, err
 	}
-	document, err := playlist.Parse(path, text, playlist.Environment{KeepsUndefinedImports: true})
+	document, err := playlist.Parse(path, text, playlist.Environment{})
+	if !errors.Is(err, playlist.ErrUndefinedImport) || path == v.Title.Entry() {
+		return document, err
+	}
+	// Without the top playlist, a variable stays in the URIs, which does no harm in a query.
+	environment := playlist.Environment{KeepsUndefinedImports: true}
+	if top, err := v.loadSignedPlaylist(served, v.Title.Entry()); err == nil {
+		environment.Imports = top.Variables
+	}
+	return playlist.Parse(path, text, environment)
+}
+
+func (v *Viewer) loadSignedKeys(served *servedPlaylist, path string) (*playlist.KeyedPlaylist, error) {
+	document, err := v.loadSignedPlaylist(served, path)
 	if err != nil {
 		return nil, err
 	}
+	current := resource{titlePath: path, logicalURL: httpsource.JoinPath(v.routes.titleURL, path)}
 	return document.ListKeys(func(uri *url.URL) string {
-		if signedPath, _ := v.routes.findSignedPath(current.resource, uri); manifest.ValidatePath(signedPath) == nil {
+		if signedPath, _ := v.routes.findSignedPath(current, uri); manifest.ValidatePath(signedPath) == nil {
 			return signedPath
 		}
 		return "//" + httpsource.DescribeURL(current.logicalURL.ResolveReference(uri))

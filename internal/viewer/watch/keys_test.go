@@ -132,7 +132,7 @@ func TestSignedKeysAreFoundInEveryFormOfTitle(t *testing.T) {
 	files := map[string]string{
 		"a.m3u8": "#EXTM3U\n" + `#EXT-X-DEFINE:NAME="token",VALUE="1"` + "\n#EXT-X-STREAM-INF:BANDWIDTH=1\nv/a.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\nb.m3u8\n" +
 			`#EXT-X-I-FRAME-STREAM-INF:BANDWIDTH=1,URI="i.m3u8"` + "\n",
-		"v/a.m3u8": formatMedia(`#EXT-X-DEFINE:IMPORT="token"`, trueKey, "a%20b.ts?t={$token}", "../1.ts"), "v/a b.ts": "0", "1.ts": "1",
+		"v/a.m3u8": formatMedia(`#EXT-X-DEFINE:IMPORT="token"`, trueKey, "a%20b.ts?t={$token}", "../{$token}.ts"), "v/a b.ts": "0", "1.ts": "1",
 		"b.m3u8": formatMedia("#EXT-X-MEDIA-SEQUENCE:2", trueKey, "2.ts"), "2.ts": strings.Repeat("2", 100),
 		"i.m3u8": formatMedia("#EXT-X-MEDIA-SEQUENCE:3", trueKey, "#EXT-X-BYTERANGE:64@0", "2.ts"),
 	}

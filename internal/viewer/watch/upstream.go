@@ -1,6 +1,7 @@
 package watch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,6 +45,10 @@ func (v *Viewer) sendUpstream(ctx context.Context, current *exchange, method str
 	request.Header = current.request.Header.Clone()
 	for _, name := range append(omittedHeaders, "Connection") {
 		request.Header.Del(name)
+	}
+	if v.isStitchedHLSAdvert(current) {
+		response, err := v.client.Do(request)
+		return response, cmp.Or(errors.Unwrap(err), err) // A url.Error prints the query, which may hold credentials.
 	}
 	if err := v.authorizeRequest(request, current.titlePath); err != nil {
 		return nil, err

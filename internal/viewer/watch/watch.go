@@ -75,6 +75,7 @@ type Stitching struct {
 // Viewer is a running peer. The caller must call Close.
 type Viewer struct {
 	playback.Files
+	client       *http.Client
 	source       *httpsource.Source
 	routes       *routeTable
 	stitching    *Stitching
@@ -109,7 +110,8 @@ func Start(ctx context.Context, options Options) (*Viewer, error) {
 	transport := newOriginTransport()
 	// Some CDNs answer the first signed URL with a cookie that admits the others.
 	jar, _ := cookiejar.New(&cookiejar.Options{PublicSuffixList: publicsuffix.List}) // It cannot fail.
-	if viewer.source, err = httpsource.New(&http.Client{Transport: transport, Jar: jar}, titleURL.String(), nil); err != nil {
+	viewer.client = &http.Client{Transport: transport, Jar: jar}
+	if viewer.source, err = httpsource.New(viewer.client, titleURL.String(), nil); err != nil {
 		return nil, err
 	}
 	viewer.source.Locate, viewer.source.Authorize = viewer.routes.listCandidates, viewer.authorizeRequest
