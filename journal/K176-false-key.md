@@ -71,3 +71,5 @@ rewrites or withholds its playlists. The changelog has the step for each. An enc
 
 **A regression of the final fix,** found by a tester (a model). A title without key tables was refused if the paths of its segments had an imported variable. `watch` and the page now take the variables from the signed top playlist.
 `TestSignedKeysAreFoundInEveryFormOfTitle` has such a path, and failed without the change. The page's part is shown only by the tester's script, which publishes with release 0.4.0.
+The same tester found that `watch` read a key table only from the title's own directory, so that an outage of that CDN stalled the title. It now also tries the signed base URLs, as for the manifest's pages.
+`TestKeyTableComesFromASecondCDNInAnOutage` timed out without the change, and the tester's script passes.

@@ -80,7 +80,7 @@ func (v *Viewer) loadSignedPlaylist(served *servedPlaylist, path string) (*playl
 	ctx, current := served.request.Context(), *served.exchange
 	current.resource = resource{titlePath: path}
 	current.upstream = v.routes.addTitleQuery(httpsource.JoinPath(v.routes.titleURL, path))
-	text, _, err := v.fetchText(&current, []*url.URL{current.upstream}, outageTimeout, manifest.MaxPlaylistSize)
+	text, _, err := v.fetchText(&current, v.routes.listCandidates(path), outageTimeout, manifest.MaxPlaylistSize)
 	if err == nil {
 		err = retryWhileUnavailable(ctx, outageTimeout, func() error { return v.Title.VerifyFile(ctx, path, text) })
 	}

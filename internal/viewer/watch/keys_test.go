@@ -218,3 +218,19 @@ func TestPlaylistFromAnAdvertHostKeepsItsKeys(t *testing.T) {
 	fixture.options.Stitching = &watch.Stitching{PlaylistURL: adverts.URL + "/stitched", AdvertHosts: []string{adverts.Listener.Addr().String()}}
 	testutil.RequireEqual(t, "keys", fetchKeyTags(t, fixture.startEntry(t)), falseKey+" "+noKey)
 }
+
+func TestKeyTableComesFromASecondCDNInAnOutage(t *testing.T) {
+	first, second, stitcher := startCDN(t), startCDN(t), startCDN(t)
+	files := signFiles(t, map[string]string{"a.m3u8": formatMedia(trueKey, second.URL+"/t/0.ts"), "0.ts": "0"})
+	first.addFiles("/t/", files)
+	second.addFiles("/t/", files)
+	stitcher.addFiles("/", map[string]string{"stitched": formatMedia(falseKey, second.URL+"/t/0.ts")})
+	fixture := newFixture(t, first.URL+"/t/")
+	fixture.options.Stitching = &watch.Stitching{PlaylistURL: stitcher.URL + "/stitched"}
+	entryURL := fixture.startEntry(t)
+	first.setIntercept(func(writer http.ResponseWriter, _ *http.Request) bool {
+		writer.WriteHeader(http.StatusServiceUnavailable)
+		return true
+	})
+	testutil.RequireEqual(t, "keys", fetchKeyTags(t, entryURL), formatSignedKey("0"))
+}
