@@ -13,6 +13,6 @@
 | A PEM header | Tried first. It broke a script that reads a key by dropping the lines that start with a dash |
 | Services rewrite their files with a checksum | A rewrite that races with the deletion of a leaked key would bring it back |
 
-The operator's own copy of an earlier release's key stays without a checksum, so `bundle` trusts it as before. Private keys need none, since a damaged one makes signatures that fail.
+A tester of the fix (a model) showed that `bundle` spread later damage of the operator's copy, and a file that was no PEM any more. It now adds the checksum to that copy too, and refuses such a file. Damage from before the first `bundle` stays unnoticed. Private keys need none, since a damaged one makes signatures that fail.
 
 **Tests.** `TestNoFlippedBitChangesASecret` and `TestBundleProtectsTheSecretsOfAnEarlierReleaseWithAChecksum`. The tester's script passes for both keys.

@@ -78,7 +78,7 @@ func init() { registerHandler((*Shard).eraseAccount) }
 func (s *Shard) eraseAccount(erase *op.Erase, _ *Result) protocol.Code {
 	index, exists := s.accounts.findRow((*[16]byte)(&erase.Account))
 	if !exists {
-		// The shard may have lost the account. The count makes the archive remove the notes of such accounts.
+		// The shard may have lost the account. The count makes the archive remove the notes of lost writes.
 		if s.generation > 0 && s.version >= op.Version4 {
 			s.erasureCount++
 		}

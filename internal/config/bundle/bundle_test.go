@@ -189,11 +189,16 @@ func TestBundleProtectsTheSecretsOfAnEarlierReleaseWithAChecksum(t *testing.T) {
 	installed := testutil.Must(config.Load(host))
 	testutil.RequireEqual(t, "key", string(testutil.Must(installed.LoadAccountKey())), string(testutil.Must(cluster.LoadAccountKey())))
 
-	editKey(host, func(checksumLine []byte, block *pem.Block) []byte {
-		block.Bytes[0] ^= 1
-		return checksumLine
-	})
-	_, err := installed.LoadAccountKey()
-	requireError(t, err, "account.key is damaged")
-	requireError(t, bundle.Write(io.Discard, installed, config.Identity{Role: config.RoleBroker, ID: 1}), "account.key is damaged")
+	for _, directory := range []*config.Cluster{installed, cluster} {
+		editKey(directory.Directory, func(checksumLine []byte, block *pem.Block) []byte {
+			block.Bytes[0] ^= 1
+			return checksumLine
+		})
+		_, err := directory.LoadAccountKey()
+		requireError(t, err, "account.key is damaged")
+	}
+	node := config.Identity{Role: config.RoleBroker, ID: 1}
+	requireError(t, bundle.Write(io.Discard, cluster, node), "account.key is damaged")
+	testutil.RequireNoError(t, os.WriteFile(cluster.ResolvePath(name), []byte("text"), 0o600))
+	requireError(t, bundle.Write(io.Discard, cluster, node), "holds no PEM block")
 }

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/durable"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
 	"github.com/novellastream/chunkpay/internal/config/keystore"
@@ -115,9 +116,15 @@ func writeText(writer *tar.Writer, name, text string) error {
 
 func writeFile(writer *tar.Writer, cluster *config.Cluster, name string) error {
 	if path.Dir(name) == keystore.DirectoryName && path.Ext(name) == ".key" {
-		content, err := keystore.ReadKeyForCopy(cluster.ResolvePath(name))
+		content, isExtended, err := keystore.ReadKeyForCopy(cluster.ResolvePath(name))
 		if err != nil {
 			return err
+		}
+		// Later damage of the source must not get a valid checksum. A read-only directory keeps its file.
+		if isExtended && durable.WriteSecret(cluster.ResolvePath(name), content) == nil {
+			if err := copyOwner(cluster.Directory, cluster.ResolvePath(name)); err != nil {
+				return err
+			}
 		}
 		return writeText(writer, name, string(content))
 	}

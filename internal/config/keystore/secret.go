@@ -48,11 +48,16 @@ func (f Files) ReadSecret(name string, size int) ([]byte, error) {
 	return secret, err
 }
 
-// ReadKeyForCopy returns the content of the key file at path. It verifies the checksum of a secret, or adds one.
-func ReadKeyForCopy(path string) ([]byte, error) {
-	data, err := os.ReadFile(path)
-	if block, _ := pem.Decode(data); err == nil && block != nil && block.Type == secretBlockType {
-		return encodeSecret(block.Bytes), verifyChecksum(path, data, block)
+// ReadKeyForCopy returns the content of the key file at path. It verifies the checksum of a secret, or adds one and sets isExtended.
+func ReadKeyForCopy(path string) (content []byte, isExtended bool, err error) {
+	if content, err = os.ReadFile(path); err != nil {
+		return nil, false, err
 	}
-	return data, err
+	block, _ := pem.Decode(content)
+	if block == nil {
+		return nil, false, fmt.Errorf("%s holds no PEM block", path)
+	} else if block.Type == secretBlockType && !bytes.HasPrefix(content, []byte(checksumPrefix)) {
+		return encodeSecret(block.Bytes), true, nil
+	}
+	return content, false, verifyChecksum(path, content, block)
 }

@@ -18,12 +18,10 @@ type discardedSegment struct {
 	history.Segment
 	// Timeline is the last one whose history had the segment.
 	Timeline uint64 `json:"timeline"`
-	// ErasureCount is that of the ledger at the end of Timeline.
-	ErasureCount uint64 `json:"erasure_count"`
 }
 
 // keepDiscardedNotes follows a gap from the state before, whose history had the segments earlier.
-func (i *indexer) keepDiscardedNotes(earlier []catalogSegment, timeline, erasureCount uint64, before ledger.Position) (err error) {
+func (i *indexer) keepDiscardedNotes(earlier []catalogSegment, timeline uint64, before ledger.Position) (err error) {
 	after := i.state.Position()
 	if after.Generation == before.Generation && after.EntryCount > before.EntryCount && !i.timeline.followsRollback {
 		return nil
@@ -36,10 +34,10 @@ func (i *indexer) keepDiscardedNotes(earlier []catalogSegment, timeline, erasure
 		// The events of a damaged file have no notes either way.
 		records, _ := i.archive.store.Read(segment.Segment)
 		// Only a later generation counts the refused erasures.
-		i.removeErasedNotes(records, after.Generation <= before.Generation || erasureCount != i.state.Status().ErasureCount)
+		i.removeErasedNotes(records, after.Generation <= before.Generation)
 		if records = slices.DeleteFunc(records, func(record history.Record) bool { return !hasNotes(record) }); len(records) > 0 {
 			err = errors.Join(err, i.archive.discardedNotes.Write(segment.Segment, records, nil))
-			i.discarded = append(i.discarded, discardedSegment{segment.Segment, timeline, erasureCount})
+			i.discarded = append(i.discarded, discardedSegment{segment.Segment, timeline})
 		}
 	}
 	return err
@@ -50,14 +48,16 @@ func hasNotes(record history.Record) bool {
 }
 
 // removeErasedNotes reports whether it has changed records. Entry counts of two histories are not comparable, so an erasure
-// covers all of them. The ledger only counts the erasure of an account that it lacks, so includesUnknown covers every such account.
+// covers all of them. The ledger only counts the erasure of an account that it lacks, so one such refusal covers every account.
+// includesUnknown also removes the notes of the accounts that the ledger lacks.
 func (i *indexer) removeErasedNotes(records []history.Record, includesUnknown bool) bool {
 	var erasures []history.Erasure
 	for _, erasure := range i.recorder.GetCatalog().Erasures {
 		erasures = append(erasures, history.Erasure{Account: erasure.Account, EntryCount: math.MaxUint64})
 	}
+	hasRefusal := i.state.Status().ErasureCount > uint64(len(erasures))
 	for _, record := range records {
-		if _, exists := i.state.FindAccountIndex(record.Account); includesUnknown && !exists {
+		if _, exists := i.state.FindAccountIndex(record.Account); hasRefusal || includesUnknown && !exists {
 			erasures = append(erasures, history.Erasure{Account: record.Account, EntryCount: math.MaxUint64})
 		}
 	}
@@ -76,7 +76,7 @@ func (i *indexer) eraseDiscardedNotes() (err error) {
 			err = errors.Join(err, readErr)
 		case readErr != nil:
 			err = errors.Join(err, os.Remove(store.GetPath(segment.Segment)))
-		case i.removeErasedNotes(records, segment.ErasureCount != i.state.Status().ErasureCount):
+		case i.removeErasedNotes(records, false):
 			err = errors.Join(err, store.Write(segment.Segment, records, nil))
 		}
 	}

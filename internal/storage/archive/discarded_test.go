@@ -72,6 +72,14 @@ func TestErasureReachesTheNotesOfDiscardedWrites(t *testing.T) {
 	}
 }
 
+func TestRefusedErasureReachesAnAccountThatReturns(t *testing.T) {
+	_, directory := discardTwoWrites(t, false, func(c *testCluster) {
+		c.eraseAccount(testPayer)
+		c.writeTexts(testPayer, "later")
+	})
+	testutil.RequireEqual(t, "files with the text", strings.Join(findText(directory, "private"), " "), "")
+}
+
 func TestMissingNotesOfDiscardedWritesAreReported(t *testing.T) {
 	c, directory := discardTwoWrites(t, true, func(*testCluster) {})
 	path := testutil.Must(filepath.Glob(filepath.Join(directory, "*", "discarded-notes", "*.history")))[0]

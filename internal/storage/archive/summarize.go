@@ -204,9 +204,9 @@ func (s *shardArchive) newIndexer() *indexer {
 		if i.onGap = nil; !i.archive.getCatalog().Indexed.isAfter(i.cursor) {
 			i.recorder.CloseSegment()
 			i.mergeSegments()
-			earlier, timeline, erasureCount := slices.Clone(i.segments), i.cursor.Timeline, i.state.Status().ErasureCount
+			earlier, timeline := slices.Clone(i.segments), i.cursor.Timeline
 			i.onGap = func(before, _ *ledger.Snapshot) {
-				i.err = errors.Join(i.err, i.keepDiscardedNotes(earlier, timeline, erasureCount, before.Position()))
+				i.err = errors.Join(i.err, i.keepDiscardedNotes(earlier, timeline, before.Position()))
 			}
 		}
 	}
