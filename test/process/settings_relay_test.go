@@ -1,14 +1,11 @@
 package process_test
 
 import (
-	"bufio"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/admin"
@@ -71,16 +68,8 @@ func TestPricesDoNotChangeWhileAShardIsCutOff(t *testing.T) {
 	})
 	connection, changed := h.connectAdmin(int(near[0].ID)-1), testutil.Must(h.admin.GetSettings(h.ctx))
 	setPrice(changed)
-	h.waitUntil("the change is refused because of a shard", func() bool {
-		connection.sendRequest(http.MethodPut, admin.PathSettings, "price", string(testutil.Must(json.Marshal(changed))))
-		response, err := http.ReadResponse(bufio.NewReader(connection), nil)
-		testutil.RequireNoError(t, err)
-		defer response.Body.Close()
-		if response.StatusCode < http.StatusInternalServerError {
-			t.Fatalf("the change answered %s, expected 503 or 504", response.Status)
-		}
-		return strings.Contains(string(testutil.Must(io.ReadAll(response.Body))), "prices and windows cannot change")
-	})
+	status := connection.callUntilFinal(http.MethodPut, admin.PathSettings, "price", string(testutil.Must(json.Marshal(changed))))
+	testutil.RequireEqual(t, "status of the change", status, http.StatusConflict)
 	testutil.RequireEqual(t, "revision", testutil.Must(h.admin.GetSettings(h.ctx)).Revision, changed.Revision)
 
 	for _, broker := range far {

@@ -59,7 +59,7 @@ func (c *Service) checkShardsReachable(ctx context.Context) *protocol.Error {
 		status := buildShardStatus(answers, shard)
 		reachable := slices.DeleteFunc(status.Replicas, func(replica admin.ReplicaStatus) bool { return replica.Role == roleUnreachable })
 		if status.Leader == 0 && 2*len(reachable) <= c.Cluster.ReplicaCount {
-			return protocol.Errorf(protocol.CodeUnavailable, "prices and windows cannot change while broker %d reaches only %d replicas of shard %d, and not its leader", c.BrokerID, len(reachable), shard)
+			return protocol.Errorf(protocol.CodeConflict, "prices and windows cannot change while broker %d reaches only %d replicas of shard %d, and not its leader", c.BrokerID, len(reachable), shard)
 		}
 	}
 	return nil

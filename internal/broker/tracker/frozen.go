@@ -2,6 +2,7 @@ package tracker
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -14,6 +15,10 @@ import (
 // maxFrozenBacklog is the unsent output above which a gateway's further pages wait for the next SendPages.
 const maxFrozenBacklog = maxRelayBacklog / 2
 
+// frozenRepeatDelay is when a new leader sends its pages again, with a later date. After a rollback
+// of all disks, gateways have taken the first ones for those of a former leader.
+const frozenRepeatDelay = wire.MaxFormerLeaderLead + 5*time.Second
+
 // FrozenPublisher passes the frozen accounts of the shards that a broker leads to the
 // gateways of its Service. It is not safe for concurrent use.
 type FrozenPublisher struct {
@@ -23,6 +28,8 @@ type FrozenPublisher struct {
 	// pages is in ascending order of revision, of which lastRevision is the highest so far.
 	pages        []frozenPage
 	lastRevision uint64
+	// repeatTimes holds when the pages of each shard are due again, or the zero time once they have been.
+	repeatTimes map[uint16]time.Time
 }
 
 type frozenPage struct {
@@ -30,14 +37,18 @@ type frozenPage struct {
 	// allAccounts holds the accounts of a page together with those of its continuations.
 	allAccounts []payword.AccountID
 	revision    uint64
+	// createdAt is on the monotonic clock.
+	createdAt time.Time
 }
 
 // getBaseNumber returns Number, or that of the page which p continues.
 func (p *frozenPage) getBaseNumber() uint32 { return p.Number % wire.FrozenContinuationStep }
 
+func (p *frozenPage) getShard() uint16 { return uint16(p.getBaseNumber() / wire.FrozenPagesPerShard) }
+
 // NewFrozenPublisher returns a FrozenPublisher with no pages.
 func NewFrozenPublisher(service *Service) *FrozenPublisher {
-	return &FrozenPublisher{service: service, sentRevisions: make(map[*Session]uint64)}
+	return &FrozenPublisher{service: service, sentRevisions: make(map[*Session]uint64), repeatTimes: make(map[uint16]time.Time)}
 }
 
 // PublishShard has all gateways, present and future, told that accounts are the frozen
@@ -64,9 +75,13 @@ func (p *FrozenPublisher) PublishShard(shard, shardCount uint16, accounts []payw
 		_, isReplaced := changed[page.getBaseNumber()]
 		return isReplaced
 	})
+	now := time.Now()
+	if _, isPublished := p.repeatTimes[shard]; !isPublished {
+		p.repeatTimes[shard] = now.Add(frozenRepeatDelay)
+	}
 	addPage := func(number uint32, part, allAccounts []payword.AccountID) {
 		p.lastRevision++
-		p.pages = append(p.pages, frozenPage{wire.FrozenPage{Number: number, ReadAtMillis: readAt.UnixMilli(), Accounts: part}, allAccounts, p.lastRevision})
+		p.pages = append(p.pages, frozenPage{wire.FrozenPage{Number: number, ReadAtMillis: readAt.UnixMilli(), Accounts: part}, allAccounts, p.lastRevision, now})
 	}
 	for number, pageAccounts := range changed {
 		addPage(number+wire.FrozenPositionStep, []payword.AccountID{payword.AccountID(position)}, nil)
@@ -81,11 +96,30 @@ func (p *FrozenPublisher) PublishShard(shard, shardCount uint16, accounts []payw
 // WithdrawShard stops sending the pages of shard. Gateways keep them until the next leader
 // publishes its own.
 func (p *FrozenPublisher) WithdrawShard(shard uint16) {
-	p.pages = slices.DeleteFunc(p.pages, func(page frozenPage) bool { return page.getBaseNumber()/wire.FrozenPagesPerShard == uint32(shard) })
+	delete(p.repeatTimes, shard)
+	p.pages = slices.DeleteFunc(p.pages, func(page frozenPage) bool { return page.getShard() == shard })
+}
+
+// repeatDuePages gives the pages of each shard in repeatTimes the current date and a new revision, once.
+func (p *FrozenPublisher) repeatDuePages(now time.Time) {
+	for shard, repeatAt := range p.repeatTimes {
+		if repeatAt.IsZero() || now.Before(repeatAt) {
+			continue
+		}
+		p.repeatTimes[shard] = time.Time{}
+		for index := range p.pages {
+			if page := &p.pages[index]; page.getShard() == shard {
+				p.lastRevision++
+				page.revision, page.ReadAtMillis = p.lastRevision, page.ReadAtMillis+now.Sub(page.createdAt).Milliseconds()
+			}
+		}
+		slices.SortFunc(p.pages, func(a, b frozenPage) int { return cmp.Compare(a.revision, b.revision) })
+	}
 }
 
 // SendPages sends each gateway the pages that it lacks, up to maxFrozenBacklog.
 func (p *FrozenPublisher) SendPages() {
+	p.repeatDuePages(time.Now())
 	s := p.service
 	s.mutex.Lock()
 	sessions := maps.Clone(s.sessions)

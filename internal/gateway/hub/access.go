@@ -21,15 +21,12 @@ type frozenPage struct {
 	accounts map[payword.AccountID]struct{}
 }
 
-// maxFormerLeaderLead bounds how far the date of a former leader's page can exceed that of its successor's.
-const maxFormerLeaderLead = 30 * time.Second
-
 // precedes reports whether p comes from a former leader. The date alone does not tell, because a clock may be wrong.
 // Nor does the position, which an abandoned restore or a rollback of all disks lowers.
 func (p *frozenPage) precedes(other *frozenPage) bool {
 	order, limitMillis := bytes.Compare(p.position[:], other.position[:]), other.readAtMillis
 	if order < 0 && p.position.SharesGeneration(other.position) {
-		limitMillis += maxFormerLeaderLead.Milliseconds()
+		limitMillis += wire.MaxFormerLeaderLead.Milliseconds()
 	}
 	return order <= 0 && p.readAtMillis < limitMillis
 }

@@ -182,3 +182,32 @@ func TestFreezeFollowsAWrongDateFromTheEarlierRelease(t *testing.T) {
 		testutil.RequireEqual(t, "frozen under an upgraded leader", f.access.isFrozen(id), true)
 	})
 }
+
+func TestFreezeAfterAQuickRollbackReachesTheGateway(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		id := deriveTestAccount("alice")
+		publish := func(entryCount uint64, accounts ...payword.AccountID) *tracker.FrozenPublisher {
+			publisher := tracker.NewFrozenPublisher(f.fleet.services[0])
+			publisher.PublishShard(id.Shard(f.ShardCount), f.ShardCount, accounts, wire.NewFrozenPosition(1, entryCount), time.Now())
+			publisher.SendPages()
+			f.fleet.deliverItems()
+			return publisher
+		}
+		publish(300)
+		restarted := publish(200, id)
+		time.Sleep(40 * time.Second)
+		restarted.SendPages()
+		f.fleet.deliverItems()
+		testutil.RequireEqual(t, "frozen", f.access.isFrozen(id), true)
+		testutil.RequireEqual(t, "unused continuations", len(f.access.continuations), 0)
+	})
+}
+
+func TestPageOfAFormerLeaderWithAFarLaterDateIsIgnored(t *testing.T) {
+	former, current := frozenPage{readAtMillis: time.Hour.Milliseconds(), position: wire.NewFrozenPosition(1, 299)}, frozenPage{position: wire.NewFrozenPosition(1, 300)}
+	var err error
+	if !former.precedes(&current) {
+		err = errors.New("the page replaces that of the current leader")
+	}
+	testutil.ExpectBug(t, "K202", err)
+}

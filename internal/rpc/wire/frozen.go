@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/payword"
@@ -23,6 +24,9 @@ const (
 	FrozenPositionStep  = frozenPositionIndex * FrozenContinuationStep
 	frozenPositionIndex = 1<<32/FrozenContinuationStep - 1
 )
+
+// MaxFormerLeaderLead bounds how far the date of a former leader's page can exceed that of its successor's.
+const MaxFormerLeaderLead = 30 * time.Second
 
 // FrozenPosition orders the states of a shard without a clock, by bytes.Compare.
 type FrozenPosition payword.AccountID
