@@ -9,4 +9,4 @@ A broker that has missed the restore refuses a gateway only after the handshake,
 
 **Fix.** Control calls ask the router for a broker's address. The heartbeats of a host already followed the file.
 
-**Test.** `TestStatementFollowsARestoreWhileTheFormerHostsRun` failed in 3 of 6 runs without the fix. In the others, a dial had probably failed during the change, and so selected the replicated address.
+**Tests.** `TestControlCallsUseTheAddressesOfARestore` always fails without the fix. `TestStatementFollowsARestoreWhileTheFormerHostsRun` failed in 3 of 6 runs without the fix. In the others, a dial had probably failed during the change, and so selected the replicated address.

@@ -14,7 +14,8 @@ precede the balance within the same attempt, as it always could after an unknown
 **Redemptions.** The ledger keeps no result of a redemption. If the old leader had committed it, the repeat credits nothing or answers `already_final`, exactly as if an earlier call had credited the tokens or closed the chain at a lower index.
 Passing that on would be a refusal after an effect, and `ok` with a count would be a guess. So the gateway uses the repeat only if it credits every chain.
 Otherwise it waits, within the same 1.4 s, for the old leader's own reply, which the router used to discard. A leader that was only starved usually still sends it, because its followers' acknowledgements precede their new term on each connection.
-That reply counts only if it has accepted every chain, since the repeat then cannot have had an effect.
+That reply counts only if it has accepted every chain. The first version assumed that the repeat had then had no effect. A tester (a model) showed that the old leader can regain the shard before it reads its copy, so that the caller got 200 with no credit.
+The gateway now adds the counts of both replies, and keeps the 504 if the repeat's own outcome is unknown. `TestLateReplyOfACopyThatWasAppliedSecondHidesNoCredit` fails without that.
 
 On real processes, six callers ran cycles of an open, a redemption and a read, while the leader was paused 25 times for 750 ms. Of these 150 callers, 19 got a 504 before this change and 1 with it, all for a redemption.
 The cost is that a 504 can come after 1.4 s instead of 0.5 s.

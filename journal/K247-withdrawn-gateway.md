@@ -6,8 +6,10 @@
 
 **Cause.** A broker [hands its shards over](K208-leader-without-gateways.md) if no gateway reaches it, but it counted the withdrawn gateway, which stays connected.
 
-**Fix.** A gateway that has withdrawn for lack of shards marks its heartbeats, and a broker does not count that connection for the next 2 s. The mark is the payload of a ping, which brokers of 0.4.0 ignore.
+**Fix.** A gateway that has withdrawn marks its heartbeats, and a broker does not count that connection for the next 2 s. The mark is the payload of a ping, which brokers of 0.4.0 ignore.
 It is per process, as the withdrawal is. The redemption windows of those shards stop meanwhile too, which is right because no new viewer can reach them.
-If two gateways reach equally many shards, neither withdraws, and each serves only its own.
+The first version marked only a lack of shards, and a second tester (a model) showed the same outage with a gateway that lacked the login keys.
 
-**Test.** `TestBrokerThatOnlyAWithdrawnGatewayReachesHandsItsShardsOver` fails without the fix, and the tester's `withdrawn-gateway-pins-shards.sh` exits with 0.
+**What remains,** as an expected failure. If two gateways reach equally many shards, neither withdraws, and each serves only its own. A rule that breaks the tie was not tried.
+
+**Test.** `TestBrokerThatOnlyAWithdrawnGatewayReachesHandsItsShardsOver` and `TestGatewayThatWithdrawsForLackOfKeysTellsItsBrokers` fail without the fix, and the tester's `withdrawn-gateway-pins-shards.sh` exits with 0.

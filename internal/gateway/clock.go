@@ -69,7 +69,7 @@ func (s *Server) pollBrokerClocks(ctx context.Context, brokers []wire.BrokerAddr
 	for _, index := range rand.Perm(len(brokers))[:min(len(brokers), maxPolledBrokerCount)] {
 		calls.Go(func() {
 			var answer wire.ControlAnswer[time.Time]
-			err := s.control.network.CallBroker(ctx, s.router.ResolveBroker(brokers[index]), wire.MethodReadAgreedTime, struct{}{}, &answer)
+			err := s.callControlMethod(ctx, brokers[index], wire.MethodReadAgreedTime, struct{}{}, &answer)
 			if err == nil && answer.Failure == nil {
 				mutex.Lock()
 				defer mutex.Unlock()

@@ -34,6 +34,11 @@ type controlClient struct {
 	network *mtls.Network
 }
 
+// callControlMethod calls broker at the address that the router uses, which follows a restore.
+func (s *Server) callControlMethod(ctx context.Context, broker wire.BrokerAddress, method string, argument, answer any) error {
+	return s.control.network.CallBroker(ctx, s.router.ResolveBroker(broker), method, argument, answer)
+}
+
 // callBroker calls method on the first broker that accepts a connection. listOrder returns the indexes of the brokers to try.
 func callBroker[Result any](ctx context.Context, s *Server, listOrder func(brokerCount int) []int, method string, argument any) (result Result, _ *protocol.Error) {
 	metadata := s.router.Metadata()
@@ -44,7 +49,7 @@ func callBroker[Result any](ctx context.Context, s *Server, listOrder func(broke
 	defer cancel()
 	for _, index := range listOrder(len(metadata.Brokers)) {
 		var answer wire.ControlAnswer[Result]
-		err := s.control.network.CallBroker(ctx, s.router.ResolveBroker(metadata.Brokers[index]), method, argument, &answer)
+		err := s.callControlMethod(ctx, metadata.Brokers[index], method, argument, &answer)
 		if errors.Is(err, mtls.ErrNotSent) {
 			continue
 		}

@@ -13,7 +13,7 @@ type ledgerCall func(context.Context) (*protocol.Error, <-chan protocol.RawMessa
 
 // repeatUnknownCall runs call, which fills reply, and runs it once more within the router's timeout
 // if its outcome is unknown, as after a change of leader. Unlike a WebSocket client, an HTTP caller
-// may not repeat requests itself. The outcome stays unknown unless one of the replies is true of both calls.
+// may not repeat requests itself. The outcome stays unknown unless the replies tell the effect of both calls.
 func repeatUnknownCall(ctx context.Context, reply protocol.Message, call ledgerCall) *protocol.Error {
 	repeatCtx, cancel := context.WithTimeout(ctx, router.DefaultTimeout)
 	defer cancel()
@@ -21,13 +21,25 @@ func repeatUnknownCall(ctx context.Context, reply protocol.Message, call ledgerC
 	if failure == nil || failure.Reason != protocol.CodeUnknown || repeatCtx.Err() != nil {
 		return failure
 	}
-	if repeatFailure, _ := call(repeatCtx); repeatFailure == nil && !mayOmitEarlierCredit(reply) {
+	repeatFailure, _ := call(repeatCtx)
+	if repeatFailure == nil && !mayOmitEarlierCredit(reply) {
 		return nil
 	}
-	if redeemed, isRedeemed := reply.(*protocol.Redeemed); isRedeemed && lateReply != nil && receiveLateRedemption(repeatCtx, lateReply, redeemed) {
-		return nil
+	redeemed, isRedeemed := reply.(*protocol.Redeemed)
+	if !isRedeemed || lateReply == nil {
+		return failure
 	}
-	return failure
+	late := receiveLateRedemption(repeatCtx, lateReply)
+	switch {
+	case late == nil:
+		return failure
+	case repeatFailure == nil:
+		addRepeatedCredit(late, redeemed)
+	case repeatFailure.Reason == protocol.CodeUnknown && mayOmitEarlierCredit(late):
+		return failure
+	}
+	*redeemed = *late
+	return nil
 }
 
 // mayOmitEarlierCredit reports whether reply has a redemption that an earlier copy may have credited.
@@ -37,15 +49,28 @@ func mayOmitEarlierCredit(reply protocol.Message) bool {
 	return isRedeemed && slices.ContainsFunc(redeemed.Results, func(result protocol.RedeemResult) bool { return result.CreditedCount == 0 })
 }
 
-// receiveLateRedemption decodes the former leader's answer into reply, and reports whether that has accepted
-// every redemption. Its entry then precedes all those of its successor, so the repeat has had no effect.
-func receiveLateRedemption(ctx context.Context, lateReply <-chan protocol.RawMessage, reply *protocol.Redeemed) bool {
+// receiveLateRedemption returns the former leader's answer if that has accepted every redemption, and otherwise nil.
+func receiveLateRedemption(ctx context.Context, lateReply <-chan protocol.RawMessage) *protocol.Redeemed {
 	select {
 	case message, isAnswered := <-lateReply:
-		*reply = protocol.Redeemed{}
-		return isAnswered && message.Decode(reply) == nil &&
-			!slices.ContainsFunc(reply.Results, func(result protocol.RedeemResult) bool { return result.Code != protocol.CodeOK })
+		late := new(protocol.Redeemed)
+		isRefused := func(result protocol.RedeemResult) bool { return result.Code != protocol.CodeOK }
+		if isAnswered && message.Decode(late) == nil && !slices.ContainsFunc(late.Results, isRefused) {
+			return late
+		}
 	case <-ctx.Done():
-		return false
+	}
+	return nil
+}
+
+// addRepeatedCredit makes late the reply to both copies. Either may have been applied first, since
+// the former leader can regain the shard before it reads its copy.
+func addRepeatedCredit(late, repeated *protocol.Redeemed) {
+	hasCredit := func(result protocol.RedeemResult) bool { return result.CreditedCount > 0 }
+	if slices.ContainsFunc(repeated.Results, hasCredit) && !slices.ContainsFunc(late.Results, hasCredit) {
+		late.Balance = repeated.Balance // This is the balance just after the credit.
+	}
+	for index := range min(len(late.Results), len(repeated.Results)) {
+		late.Results[index].CreditedCount += repeated.Results[index].CreditedCount
 	}
 }

@@ -86,6 +86,26 @@ func TestRedemptionTakesTheLateReplyOfAStalledLeader(t *testing.T) {
 	}
 }
 
+func TestLateReplyOfACopyThatWasAppliedSecondHidesNoCredit(t *testing.T) {
+	for _, repeatCode := range []protocol.Code{protocol.CodeOK, protocol.CodeUnknown} {
+		var reply protocol.Redeemed
+		lateReply := make(chan protocol.RawMessage, 1)
+		failure := repeatUnknownCall(t.Context(), &reply, func(context.Context) (*protocol.Error, <-chan protocol.RawMessage) {
+			if len(lateReply) == 0 {
+				lateReply <- protocol.AppendMessage(nil, 1, &protocol.Redeemed{Results: make([]protocol.RedeemResult, 2)})
+				return protocol.NewError(protocol.CodeUnknown), lateReply
+			} else if repeatCode != protocol.CodeOK {
+				return protocol.NewError(repeatCode), nil
+			}
+			reply.Results = []protocol.RedeemResult{{CreditedCount: 4}, {}}
+			return nil, nil
+		})
+		if testutil.RequireEqual(t, "the outcome is known", failure == nil, repeatCode == protocol.CodeOK); failure == nil {
+			testutil.RequireEqual(t, "results", [2]protocol.RedeemResult(reply.Results), [2]protocol.RedeemResult{{CreditedCount: 4}, {}})
+		}
+	}
+}
+
 // The leader gives no late reply.
 func TestRedemptionSurvivesALeaderThatStallsAfterItsCommit(t *testing.T) {
 	var reply protocol.Redeemed

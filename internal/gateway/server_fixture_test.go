@@ -36,7 +36,7 @@ func startServerFixture(t *testing.T, configure func(*config.GatewaySettings)) *
 
 func startClusterFixture(t *testing.T, configure func(*config.Cluster)) *serverFixture {
 	f := &serverFixture{Fixture: gatewaytest.NewFixture(t, configure)}
-	go runFakeBroker(t.Context(), f.Cluster, f.Listeners[f.Cluster.Brokers[0].Address])
+	go runFakeBroker(t.Context(), f.Cluster, f.Listeners[f.Cluster.Brokers[0].Address], gatewaytest.NewMetadata(1, 100), func([]byte) {})
 
 	ctx, cancel := context.WithCancel(t.Context())
 	var goroutines sync.WaitGroup
@@ -64,7 +64,7 @@ func startClusterFixture(t *testing.T, configure func(*config.Cluster)) *serverF
 
 // runFakeBroker leads every shard. It refuses Spend, answers GetBalance with the
 // shard's number as cash, and answers Redeem with one result per redemption.
-func runFakeBroker(ctx context.Context, cluster *config.Cluster, listener net.Listener) {
+func runFakeBroker(ctx context.Context, cluster *config.Cluster, listener net.Listener, metadata *wire.Metadata, observePing func(payload []byte)) {
 	network := testutil.Must(mtls.LoadNetwork(cluster, config.Identity{Role: config.RoleBroker, ID: 1}))
 	leadership := make([]byte, cluster.ShardCount)
 	for shard := range leadership {
@@ -93,11 +93,13 @@ func runFakeBroker(ctx context.Context, cluster *config.Cluster, listener net.Li
 				if readErr != nil {
 					return
 				}
-				output := wire.AppendPacket(nil, wire.PacketMetadata, codec.Append(nil, gatewaytest.NewMetadata(1, 100)))
+				output := wire.AppendPacket(nil, wire.PacketMetadata, codec.Append(nil, metadata))
 				output = wire.AppendPacket(output, wire.PacketLeadership, leadership)
 				switch kind {
 				case wire.PacketHello:
 					output = wire.AppendPacket(output, wire.PacketTrackerReady, []byte{1, 0})
+				case wire.PacketPing:
+					observePing(payload)
 				case wire.PacketRequests:
 					output = answerBatch(payload)
 				case wire.PacketTracker, wire.PacketUrgentTracker:

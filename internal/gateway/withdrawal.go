@@ -96,7 +96,7 @@ func (s *Server) followReadiness(ctx context.Context) {
 	s.setListening(true)
 	for remainingRounds := drainRoundCount; pacing.WaitForAlignedTime(ctx, acceptors.ReviewInterval); {
 		withdrawal := evaluator.Review(ctx)
-		s.router.SetWithdrawn(withdrawal.Cause == readiness.CauseLedger)
+		s.router.SetWithdrawn(withdrawal.Cause != readiness.NoCause)
 		if withdrawal.Cause == readiness.NoCause {
 			if remainingRounds = drainRoundCount; s.withdrawal.Load() != nil && ctx.Err() == nil && s.setListening(true) {
 				s.withdrawal.Store(nil)

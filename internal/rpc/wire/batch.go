@@ -63,7 +63,7 @@ const (
 	ClaimHandedOver
 )
 
-// PingWithdrawn is in each heartbeat of a gateway that leaves new viewers to hosts that reach more shards.
+// PingWithdrawn is in each heartbeat of a gateway that leaves new viewers to other hosts.
 const PingWithdrawn = "\x01"
 
 // HelloRequestsTracker is the flag with which a gateway asks for a broker's tracker.
