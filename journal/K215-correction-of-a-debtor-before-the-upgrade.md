@@ -12,6 +12,6 @@ last, it should take 400. Two accounts can exchange these histories without chan
 **Fix.** The ledger errs in the account's favour. It spares the used part of such a deposit up to what was corrected before the upgrade, and reports it as `shortfall`. That needs another
 disputable deposit of the account, which also limits the amount, and a shard that has had debt. An unused part is still taken in full.
 
-**Cost, and what remains.** The second history now takes too little, which release 0.4.0 did not. About 2% of the model's seeds have such an account, so the model excuses that shortfall, up to the account's earlier corrections of cash.
+**Cost, and what remains.** The second history now takes too little, which release 0.4.0 did not. About 2% of the model's seeds have such an account, so the model [excuses](K93-loosened-fault-tests.md) that shortfall under the same conditions.
 
 **Tests.** `TestChargebackTakesNothingThatVersion3CorrectedInDebt`. `TestChargebackAfterACorrectionAtVersion3IsExactWithAndWithoutDebt` compares the hashes of the two states, and is expected to fail.

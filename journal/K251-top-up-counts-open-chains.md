@@ -11,3 +11,6 @@ The new oracle had the same simplification, so only the older test, which tries 
 
 **Tests.** `TestTopUpPaysForTheTokensThatItCountedAndNotForLaterOnes` and `TestTopUpThatCountedUsedEscrowIsPaidForAfterTwoChargebacks`. `TestPartlyRedeemedChainOverManyOperationsLeavesAtLeastTheOracle` lets the chain span five operations instead of two. With only the second
 half of the fix, about 60 of its 150,000 accounts were outside the bounds. With both, none has too little.
+
+**Several levels in one span.** An account can keep more than any single time of use would leave, because each level moves only the tokens that it has counted. That is the [rule](../docs/finance.md#open-chains), and not an error:
+`TestChainThatSpansSeveralLevelsMatchesTheOracleWithItsTokensSplit` has the case that a review found, and the oracle gives the same total with the tokens at those times. The seeded test's upper bound is a chain without tokens.

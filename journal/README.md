@@ -397,4 +397,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K250: no alert fired when no gateway reached the ledger](K250-gateways-cut-off-without-alert.md)
 - [K251: After a top-up that counted open chains, a chargeback took too much](K251-top-up-counts-open-chains.md)
 - [K253: Many expiring deposits of one account stalled its shard](K253-many-expiring-deposits.md)
+- [K254: A chargeback charged tokens that a restore had refunded](K254-chargeback-charges-restore-refund.md)
+- [K255: Beyond 256 billing operations, earnings paid both a chain and an invoice](K255-long-timeline-uses-earnings-twice.md)
 - [K252: a running backup never found the successor of its only broker](K252-backup-loses-a-replaced-broker.md)

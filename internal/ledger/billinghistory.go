@@ -191,6 +191,11 @@ func (h *loadedHistory) recordStep(step *timelineStep, deposits, change int64, o
 			moved += h.removeLatestUse(counted - moved)
 		}
 		added.amount = step.level - (counted - moved)
+	} else if len(step.countedTokens) > 0 {
+		// A refund undoes its use, which a chargeback would otherwise charge. The rest is an addition.
+		h.trimUncoveredAmounts()
+		added.amount -= h.removeTokens(change, step.countedTokens)
+		added.amount -= h.removeLatestUse(added.amount)
 	}
 	h.appendRecord(added)
 	h.use, h.deposits = moved, h.deposits-moved

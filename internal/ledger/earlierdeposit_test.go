@@ -126,3 +126,40 @@ func TestTopUpAssumesNothingThatVersion3CorrectedBeforeIt(t *testing.T) {
 	a.applyOperation(second)
 	expectEqual(t, "balance", a.getBalance(a.account), protocol.Balance{Allowance: 100})
 }
+
+// A chargeback spares corrected cash only if the shard has had debt and the account has another disputable deposit.
+func TestChargebackAfterACorrectionAtVersion3IsExactWithoutDebtOrASecondDeposit(t *testing.T) {
+	for _, shardHasDebt := range []bool{false, true} {
+		f := newFixture(t, 1)
+		f.applyBatch(0, func(b *Batch) { b.Append(&op.Upgrade{Version: op.Version3}) })
+		a, debtor := newOracleAccount(f, 0), newOracleAccount(f, 0)
+		chargeback := a.depositDisputable(payword.Cash, 400)
+		a.redeemChain(a.escrowAmount(400, 1), 1, true)
+		if shardHasDebt {
+			other := debtor.depositDisputable(payword.Cash, 100)
+			debtor.redeemChain(debtor.escrowAmount(100, 1), 1, true)
+			debtor.applyOperation(other)
+			a.fundAccount(a.account, payword.Cash, 800)
+		} else {
+			a.depositDisputable(payword.Cash, 800)
+		}
+		a.adjustDeposits(payword.Cash, -400)
+		a.redeemChain(a.escrowAmount(400, 1), 1, true)
+		f.upgradeShards()
+		expectEqual(t, "amount of the chargeback", a.applyOperation(chargeback).Amount, 400)
+	}
+}
+
+func TestChargebackSparesACorrectionOfVersion3OnlyOnce(t *testing.T) {
+	f := newFixture(t, 1)
+	f.applyBatch(0, func(b *Batch) { b.Append(&op.Upgrade{Version: op.Version3}) })
+	correctAtVersion3(newOracleAccount(f, 0), true)
+	a := newOracleAccount(f, 0)
+	chargeback := a.depositDisputable(payword.Cash, 400)
+	a.redeemChain(a.escrowAmount(300, 1), 1, true)
+	a.adjustDeposits(payword.Cash, -100)
+	a.depositDisputable(payword.Cash, 800)
+	a.redeemChain(a.escrowAmount(800, 1), 1, true)
+	f.upgradeShards()
+	a.expectReclaim(chargeback, 300, op.Reclaim{})
+}

@@ -62,8 +62,8 @@ type Event struct {
 	Note []byte `json:"-"`
 	// price is that of one token, in EventEarned and EventSettled.
 	price uint32
-	// usedEarnings is Shard.measureUsedEarnings before an EventSettled that a Reconciler observes.
-	usedEarnings int64
+	// usedEarnings is Shard.measureUsedEarnings before an EventSettled that a Reconciler observes, and usePosition is Shard.locateUse.
+	usedEarnings, usePosition int64
 }
 
 // ApplyTo makes the change to balance that e describes.

@@ -88,6 +88,7 @@ func (s *Shard) appendCorrection(reference Reference, added lot, level int64, co
 	}
 	added.remaining = computeAmount(step.found)
 	step.amount, step.lotNumber = added.remaining, s.storeLot(reference, added)
+	s.trackRecord(row, &step)
 	s.appendStep(t, step)
 	s.advanceTimeline(row, t, step.lotNumber)
 }

@@ -129,7 +129,8 @@ func (s *Shard) createEscrowFunds() {
 // addDeposit credits the deposit of step, which is a stepDeposit, a stepTopUp or a stepGift.
 func (s *Shard) addDeposit(accountIndex uint32, step timelineStep) {
 	row, class := s.accounts.editRow(&s.versions, accountIndex), step.class
-	if step.isRecorded = s.needsBillingHistory(&row.value, class); s.needsTimeline(row, &step) {
+	step.isRecorded = s.needsBillingHistory(&row.value, class)
+	if s.trackRecord(row, &step); s.needsTimeline(row, &step) {
 		_, t := s.ensureTimeline(accountIndex)
 		s.appendStep(t, step)
 		s.addCredit(row, class, step.amount)

@@ -31,12 +31,22 @@ type financeModel struct {
 	exchanged map[*modelAccount]int64
 	// versions has the version of the shard at each of reclaims.
 	versions map[op.Operation]uint16
+	// cashDeposits is keyed by the reference of a disputable deposit of cash.
+	cashDeposits map[Reference]*modelCashDeposit
+}
+
+type modelCashDeposit struct {
+	amount int64
+	// reclaimCount is the length of financeModel.reclaims at the deposit.
+	reclaimCount int
+	// sparedLimit is the account's other disputable deposits at a chargeback from op.Version4, if the shard has had debt.
+	sparedLimit int64
 }
 
 func (s *simulation) startFinanceModel() {
 	s.finance = financeModel{
 		holdings: map[payword.AccountID]*ClassAmounts{}, movements: map[payword.AccountID]*movementList{}, expiring: map[Reference]*op.DepositExpiring{},
-		isCash: map[Reference]bool{}, precedesVersion4: map[Reference]bool{},
+		isCash: map[Reference]bool{}, precedesVersion4: map[Reference]bool{}, cashDeposits: map[Reference]*modelCashDeposit{},
 		earlierTopUps: map[payword.AccountID][]Reference{}, exchanged: map[*modelAccount]int64{}, versions: map[op.Operation]uint16{},
 	}
 	for id := range s.accounts {
@@ -101,7 +111,9 @@ func (s *simulation) stepDeposit() {
 	}
 	if model.addCredit(deposit.Class, result.Amount); deposit.Disputable {
 		model.disputable += result.Amount
-		s.finance.isCash[deposit.Reference] = deposit.Class == payword.Cash
+		if s.finance.isCash[deposit.Reference] = deposit.Class == payword.Cash; deposit.Class == payword.Cash {
+			s.finance.cashDeposits[deposit.Reference] = &modelCashDeposit{amount: result.Amount, reclaimCount: len(s.finance.reclaims)}
+		}
 		s.finance.precedesVersion4[deposit.Reference] = s.shards[s.findShard(deposit.Account)].version < op.Version4
 		if s.finance.precedesVersion4[deposit.Reference] && deposit.Class == payword.Allowance {
 			s.finance.earlierTopUps[deposit.Account] = append(s.finance.earlierTopUps[deposit.Account], deposit.Reference)
@@ -116,6 +128,10 @@ func (s *simulation) stepChargeBack() {
 	}
 	chargeback := drawElement(s.random, s.finance.chargebacks)
 	s.finance.chargebacks = slices.DeleteFunc(s.finance.chargebacks, func(other *op.ChargeBack) bool { return other == chargeback })
+	shard := s.shards[s.findShard(chargeback.Account)]
+	if deposit := s.finance.cashDeposits[chargeback.Reference]; deposit != nil && shard.version >= op.Version4 && shard.totals.DebtIncurred > 0 {
+		deposit.sparedLimit = s.accounts[chargeback.Account].disputable - deposit.amount
+	}
 	s.sendReclaim(chargeback)
 }
 
@@ -167,11 +183,14 @@ func (s *simulation) stepPayInvoice() {
 	}
 }
 
-// sumEarlierCashCorrections returns what was corrected of the account's cash before op.Version4.
-func (s *simulation) sumEarlierCashCorrections(chargeback *op.ChargeBack) (sum int64) {
-	for _, operation := range s.finance.reclaims {
+// excuseCorrectedCash returns the part of shortfall that op.Version3 may have corrected during a debt, after the cash deposit
+// of chargeback. matched has what each correction has excused so far, so that it counts only once.
+func (s *simulation) excuseCorrectedCash(chargeback *op.ChargeBack, shortfall int64, matched map[*op.Adjust]int64) (sum int64) {
+	deposit := s.finance.cashDeposits[chargeback.Reference]
+	for _, operation := range s.finance.reclaims[deposit.reclaimCount:] {
 		if adjust, isAdjust := operation.(*op.Adjust); isAdjust && adjust.Account == chargeback.Account && adjust.Class == payword.Cash && s.finance.versions[adjust] < op.Version4 {
-			sum -= s.applyRequest(op.Request{Operation: adjust}).Amount
+			part := min(min(shortfall, deposit.sparedLimit)-sum, -s.applyRequest(op.Request{Operation: adjust}).Amount-matched[adjust])
+			sum, matched[adjust] = sum+part, matched[adjust]+part
 		}
 	}
 	return sum
@@ -184,6 +203,7 @@ func (s *simulation) finishReclaims() {
 	reclaimed, excused := map[*modelAccount]int64{}, map[*modelAccount]int64{}
 	// earlyChargebacks and earlyCorrections are what was requested before op.Version3.
 	earlyChargebacks, earlyCorrections := map[*modelAccount]int64{}, map[*modelAccount]int64{}
+	matched := map[*op.Adjust]int64{}
 	for _, operation := range s.finance.reclaims {
 		result, model, class := s.applyRequest(op.Request{Operation: operation}), s.accounts[*operation.RoutingKey()], payword.Cash
 		var reclaim op.Reclaim
@@ -198,7 +218,7 @@ func (s *simulation) finishReclaims() {
 			if slices.Contains(topUps[:max(0, len(topUps)-topUpCount)], chargeback.Reference) {
 				excused[model] += reclaim.Shortfall
 			} else if s.finance.isCash[chargeback.Reference] {
-				excused[model] += min(reclaim.Shortfall, s.sumEarlierCashCorrections(chargeback))
+				excused[model] += s.excuseCorrectedCash(chargeback, reclaim.Shortfall, matched)
 			}
 		}
 		if adjust, isAdjust := operation.(*op.Adjust); isAdjust {

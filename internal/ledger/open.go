@@ -242,9 +242,10 @@ func (s *Shard) settleChain(payeeShard uint16, issued *issuedChains, sequence ui
 	consumed := int64(tokenCount) * int64(record.price)
 	refund := record.value() - consumed
 	row := s.accounts.editRow(&s.versions, record.payerIndex)
-	var usedEarnings int64
+	var usedEarnings, usePosition int64
 	if s.retainsOutbox {
 		usedEarnings = s.measureUsedEarnings(row, record.class)
+		usePosition = s.locateUse(row, record.class, s.identifyIssued(payeeShard, issued, sequence))
 	}
 	row.value.removeEscrow(&record)
 	*s.totals.Settled.Of(record.class) += consumed
@@ -258,7 +259,7 @@ func (s *Shard) settleChain(payeeShard uint16, issued *issuedChains, sequence ui
 	if s.chainObserver != nil {
 		s.emitEvent(s.chainObserver, Event{
 			Kind: EventSettled, Account: row.key, Class: record.class, Amount: consumed, Refund: refund, price: record.price, usedEarnings: usedEarnings,
-			Chain: s.identifyIssued(payeeShard, issued, sequence),
+			Chain: s.identifyIssued(payeeShard, issued, sequence), usePosition: usePosition,
 		})
 	}
 	if row.value.tracksClass(record.class) {

@@ -289,7 +289,7 @@ func TestPartlyRedeemedChainOverManyOperationsLeavesAtLeastTheOracle(t *testing.
 	checkPartlyRedeemedChains(t, 5, false)
 }
 
-func checkPartlyRedeemedChains(t *testing.T, maxSpan int, hasUpperBound bool) {
+func checkPartlyRedeemedChains(t *testing.T, maxSpan int, hasSingleUseTime bool) {
 	runOracleSeeds(t, func(random *rand.Rand, account *oracleAccount) {
 		class := disputableClasses[random.IntN(2)]
 		sendSteps := func(count int) {
@@ -322,7 +322,11 @@ func checkPartlyRedeemedChains(t *testing.T, maxSpan int, hasUpperBound bool) {
 			}
 			totals = append(totals, computeTotal(replayed.computeBalance()))
 		}
-		if total := computeTotal(account.getBalance(account.account)); total < slices.Min(totals) || hasUpperBound && total > slices.Max(totals) {
+		if !hasSingleUseTime {
+			// No split of the tokens leaves more than a chain without any.
+			totals = append(totals, max(slices.Min(totals), computeTotal(account.computeBalance())))
+		}
+		if total := computeTotal(account.getBalance(account.account)); total < slices.Min(totals) || total > slices.Max(totals) {
 			t.Fatalf("%v with earnings of %d, and %d of 4 tokens at %d from step %d to %d, left %d, expected a value within %v",
 				account.steps, account.initialEarnings, tokenCount, price, openIndex, settlementIndex, total, totals)
 		}

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/novellastream/chunkpay/payword"
 )
 
@@ -75,7 +77,7 @@ func (r *Reconciler) Reconcile() (result Reconciliation) {
 		}
 	}
 	for _, shard := range r.shards {
-		shard.trackedIncomes = nil
+		shard.trackedIncomes, shard.trackedRecordCounts = nil, nil
 	}
 	return result
 }
@@ -134,7 +136,9 @@ func (s *Shard) reduceSettlement(event *Event, tokenCount uint16) (refund int64)
 	// An account uses its earnings last, so the refund first replaces those that it has used since.
 	earnings := min(refund, max(0, s.measureUsedEarnings(payer, event.Class)-event.usedEarnings))
 	if s.addEarnings(payer, event.Class, earnings); refund > earnings {
-		s.addDeposit(payerIndex, timelineStep{kind: stepDeposit, class: event.Class, amount: refund - earnings})
+		position := min(*s.trackedRecordCounts[payer.key].Of(event.Class)-event.usePosition, maxBillingRecordCount+1)
+		tokens := append(make(tokenPositions, position), refund-earnings)
+		s.addDeposit(payerIndex, timelineStep{kind: stepDeposit, class: event.Class, amount: refund - earnings, countedTokens: tokens})
 	}
 	return refund
 }
@@ -142,10 +146,10 @@ func (s *Shard) reduceSettlement(event *Event, tokenCount uint16) (refund int64)
 // measureUsedEarnings returns a number that rises by the earnings of class that the account uses. The first call starts to track its income.
 func (s *Shard) measureUsedEarnings(row *accountRow, class payword.Class) int64 {
 	if s.trackedIncomes == nil {
-		s.trackedIncomes = map[[16]byte]*ClassAmounts{}
+		s.trackedIncomes, s.trackedRecordCounts = map[[16]byte]*ClassAmounts{}, map[[16]byte]*ClassAmounts{}
 	}
 	if s.trackedIncomes[row.key] == nil {
-		s.trackedIncomes[row.key] = new(ClassAmounts)
+		s.trackedIncomes[row.key], s.trackedRecordCounts[row.key] = new(ClassAmounts), new(ClassAmounts)
 	}
 	account, income := &row.value, *s.trackedIncomes[row.key].Of(class)
 	switch {
@@ -164,5 +168,31 @@ func (s *Shard) measureUsedEarnings(row *accountRow, class payword.Class) int64 
 func (s *Shard) trackIncome(row *accountRow, class payword.Class, amount int64) {
 	if s.trackedIncomes != nil && s.trackedIncomes[row.key] != nil {
 		*s.trackedIncomes[row.key].Of(class) += amount
+	}
+}
+
+// locateUse returns the value that Shard.trackedRecordCounts had when the tokens of chain, which is open, count as used. It must follow measureUsedEarnings.
+func (s *Shard) locateUse(row *accountRow, class payword.Class, chain payword.ChainID) int64 {
+	position := *s.trackedRecordCounts[row.key].Of(class)
+	if row.value.flags&flagHasTimeline == 0 {
+		return position
+	}
+	steps := s.timelines[row.key].steps
+	for index := len(steps) - 1; index > 0 && !slices.Contains(steps[index].chains, chain); index-- {
+		if step := &steps[index-1]; step.isRecorded && step.class == class && !step.isCharge() {
+			// A top-up or a lowering moves the tokens behind its record.
+			if step.isLevel() {
+				break
+			}
+			position--
+		}
+	}
+	return position
+}
+
+// trackRecord adds step, which is an operation of the account, to Shard.trackedRecordCounts.
+func (s *Shard) trackRecord(row *accountRow, step *timelineStep) {
+	if counts := s.trackedRecordCounts[row.key]; counts != nil && step.isRecorded {
+		*counts.Of(step.class)++
 	}
 }

@@ -36,6 +36,8 @@ type Shard struct {
 	retainsOutbox bool
 	// trackedIncomes has, for each payer that a Reconciler may refund, what it has earned since, less its invoice payments.
 	trackedIncomes map[[16]byte]*ClassAmounts
+	// trackedRecordCounts has the number of billingRecords that those payers have added since.
+	trackedRecordCounts map[[16]byte]*ClassAmounts
 
 	// scratch is nil unless an entry is being processed.
 	*scratch

@@ -76,7 +76,8 @@ type timelineStep struct {
 	amount      int64
 	// level is that of a top-up or a lowering, and found the allowance with escrow that it was compared with.
 	level, found int64
-	// countedTokens has the tokens of the settled chains that a top-up or a lowering found open. It is replaced, never modified.
+	// countedTokens has the tokens of the settled chains that a top-up or a lowering found open, or those
+	// that a stepDeposit refunds for a restore. It is replaced, never modified.
 	countedTokens tokenPositions
 	// taken is what the ledger has collected for this step.
 	taken   int64

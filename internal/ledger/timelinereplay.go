@@ -179,6 +179,7 @@ func (r *timelineReplay) applyStep(step *timelineStep) stepOutcome {
 	case stepDeposit, stepTopUp:
 		change = step.amount
 	case stepAdjustment, stepLowering:
+		r.restoreTakenDeposits(step)
 		outcome.taken = account.correctDeposits(step)
 		change = -outcome.taken
 	case stepExpiry:
@@ -186,7 +187,10 @@ func (r *timelineReplay) applyStep(step *timelineStep) stepOutcome {
 			outcome.taken = min(step.amount, account.gifts[index].remaining)
 			// The gift is among the first, so this moves few others.
 			copy(account.gifts[1:], account.gifts[:index])
-			account.gifts, change = account.gifts[1:], -outcome.taken
+			account.gifts, *deposits = account.gifts[1:], *deposits-outcome.taken
+			// The tokens of a chain that detachFirstSteps has moved behind the gift cannot use what the expiry has taken.
+			account.usePromo(max(0, step.taken-outcome.taken), 0)
+			outcome.taken = max(outcome.taken, step.taken)
 		}
 	case stepCharge:
 		outcome.taken = step.amount
@@ -208,6 +212,22 @@ func (r *timelineReplay) applyStep(step *timelineStep) stepOutcome {
 	*deposits += change
 	account.repayDebt()
 	return outcome
+}
+
+// restoreTakenDeposits makes earnings pay for the tokens that have used deposits which the correction of step has
+// already taken. That happens if detachFirstSteps has moved their chain behind those deposits.
+func (r *timelineReplay) restoreTakenDeposits(step *timelineStep) {
+	deposits, earnings := r.account.deposits.Of(step.class), r.account.earnings.Of(step.class)
+	amount := min(step.taken-*deposits, *earnings)
+	if amount <= 0 {
+		return
+	}
+	if step.isRecorded && r.keepsHistories {
+		history := r.ensureHistory(step.class)
+		history.recordUse(*deposits, step.day)
+		history.removeLatestUse(amount)
+	}
+	*deposits, *earnings = *deposits+amount, *earnings-amount
 }
 
 // correctDeposits returns what step takes, and removes it from the gifts.

@@ -1,0 +1,123 @@
+package ledger
+
+import (
+	"fmt"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/payword"
+)
+
+// addSteps adds count deposits of allowance to the account's timeline.
+func (a *oracleAccount) addSteps(count int) {
+	for range count {
+		a.applyOperation(&op.Adjust{Account: a.account, Reference: a.makeReference(), Class: payword.Allowance, Amount: 1})
+	}
+}
+
+func TestLongTimelineUsesEarningsAndCorrectedDepositsOnce(t *testing.T) {
+	for tokenCount := range uint16(3) {
+		a := newOracleAccount(newOracleFixture(t), 900)
+		terms := a.escrowAmount(450, 2)
+		chargeback := a.depositDisputable(payword.Cash, 900)
+		a.addSteps(maxTimelineLength - 2)
+		a.adjustDeposits(payword.Cash, -900)
+		a.fundAccount(a.account, payword.Cash, 1000)
+		a.fundAccount(a.account, payword.Cash, 1000)
+		invoice := &op.PayInvoice{Account: a.account, Reference: a.makeReference(), Amount: 5000}
+		expectEqual(t, "invoiced amount with the open chain", a.applyOperation(invoice).Amount, 0)
+		a.redeemChain(terms, tokenCount, true)
+		a.expectReclaim(chargeback, 0, op.Reclaim{})
+		invoice.Reference = a.makeReference()
+		expectEqual(t, "invoiced amount", a.applyOperation(invoice).Amount, 900-450*int64(tokenCount))
+		expectEqual(t, "cash", a.getBalance(a.account).Cash, 2000)
+		a.expectBalanced()
+	}
+}
+
+func TestLongTimelineUsesNoGiftThatHasExpired(t *testing.T) {
+	a := newOracleAccount(newOracleFixture(t), 0)
+	a.fundAccount(a.account, payword.Promo, 900)
+	terms := a.escrowAmount(900, 1)
+	a.depositGifts(1, 900)
+	a.addSteps(maxTimelineLength - 2)
+	a.now = a.now.Add(time.Second)
+	a.expirePromo()
+	a.addSteps(2)
+	source := newOracleAccount(a.fixture, 0)
+	a.fundAccount(source.account, payword.Promo, 500)
+	a.tariff.Price = 500
+	a.redeemChain(source.openChain(a.account, 1), 1, true)
+	a.redeemChain(terms, 1, true)
+	a.adjustDeposits(payword.Promo, -500)
+	expectEqual(t, "expired promo", a.expectBalanced().Totals.PromoExpired, 900)
+	expectEqual(t, "earned promo after a correction", a.getBalance(a.account).Promo, 500)
+}
+
+// depositGifts deposits count gifts of amount, which expire in a second.
+func (a *oracleAccount) depositGifts(count int, amount int64) {
+	for range count {
+		a.applyOperation(&op.DepositExpiring{Account: a.account, Reference: a.makeReference(), Amount: amount, ExpiresAt: a.now.Unix() + 1})
+	}
+}
+
+// measureAllocatedBytes counts the whole process, so its test must not be parallel.
+func measureAllocatedBytes(run func()) uint64 {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	run()
+	runtime.ReadMemStats(&after)
+	return after.TotalAlloc - before.TotalAlloc
+}
+
+// Each replay of a timeline copies the gifts, so the allocated bytes count the replays.
+func TestManyExpiriesOfAnAccountReplayItsTimelineOnce(t *testing.T) {
+	const giftCount, maxBytesPerGift = 2000, 8192
+	a := newOracleAccount(newOracleFixture(t), 0)
+	a.depositGifts(giftCount, 10)
+	a.escrowAmount(25, 1)
+	a.now = a.now.Add(time.Second)
+	if size := measureAllocatedBytes(a.expirePromo) / giftCount; size > maxBytesPerGift {
+		t.Errorf("the expiry allocated %d bytes for each gift, expected at most %d", size, maxBytesPerGift)
+	}
+	expectEqual(t, "available promo", a.getBalance(a.account).Promo, 0)
+}
+
+// A deposit copies each page of lots that it visits while a snapshot shares them, so the allocated bytes count the visits.
+func TestCostOfAnExpiringDepositIsIndependentOfTheAccountsGifts(t *testing.T) {
+	a := newOracleAccount(newOracleFixture(t), 0)
+	a.depositGifts(8000, 10)
+	measureDeposit := func(account *oracleAccount) uint64 {
+		snapshot := a.shards[0].Snapshot()
+		defer encodeSnapshot(t, snapshot)
+		return measureAllocatedBytes(func() { account.depositGifts(1, 10) })
+	}
+	var violation error
+	if size, baseline := measureDeposit(a), measureDeposit(newOracleAccount(a.fixture, 0)); size > baseline+200_000 {
+		violation = fmt.Errorf("a deposit allocated %d bytes after 8000 gifts, and %d for a new account", size, baseline)
+	}
+	testutil.ExpectBug(t, "K253", violation)
+}
+
+// Of the 48 in the chain, the first lowering leaves 18 uncounted, and the second top-up counts 30, of which the last lowering counts 10.
+func TestChainThatSpansSeveralLevelsMatchesTheOracleWithItsTokensSplit(t *testing.T) {
+	const class = payword.Allowance
+	a, expected := newOracleAccount(newOracleFixture(t), 50), oracle{isOmitted: map[int]bool{}, earnings: 50}
+	for _, step := range []billingStep{{"deposit", class, 120}, {"use", class, 70}, {"deposit", class, 10}} {
+		a.sendStep(step)
+		expected.applyStep(step)
+	}
+	terms := a.escrowAmount(12, 4)
+	for _, step := range []billingStep{{"use", class, 18}, {"lower", class, 30}, {"deposit", class, 30}, {"use", class, 20}, {"lower", class, 10}, {"use", class, 10}} {
+		if expected.applyStep(step); step.name != "use" {
+			a.sendStep(step)
+		}
+	}
+	a.redeemChain(terms, 4, true)
+	a.sendStep(billingStep{"chargeback", class, 0})
+	expected.applyStep(billingStep{"chargeback", class, 0})
+	testutil.RequireNoError(t, compareTotal(a, computeTotal(expected.computeBalance())))
+}
