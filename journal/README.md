@@ -399,4 +399,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K253: Many expiring deposits of one account stalled its shard](K253-many-expiring-deposits.md)
 - [K254: A chargeback charged tokens that a restore had refunded](K254-chargeback-charges-restore-refund.md)
 - [K255: Beyond 256 billing operations, earnings paid both a chain and an invoice](K255-long-timeline-uses-earnings-twice.md)
+- [K258: In a long timeline, a chargeback can take later earnings in place of allowance](K258-long-timeline-takes-earnings.md)
 - [K252: a running backup never found the successor of its only broker](K252-backup-loses-a-replaced-broker.md)
