@@ -24,11 +24,16 @@ That is the cost, besides a wait of up to 5 s for the manifest before the first 
 
 That wait at first hid a mismatch from the page if the player abandoned its request meanwhile. The loader now reports it.
 
+**A regression of that fix,** found by a tester (a model) in Chromium. The page took any other root for a later one. A stale edge that answered for 0.7 s made hls.js and video.js show 182 frames of the withdrawn version,
+or stop for good. A manifest has no date, so after the first request for a segment the page now accepts a root only if its `Last-Modified` is later than that of the current one. That header needs no CORS exposure.
+
+**What remains.** Without that header, or with equal dates, the page cannot order two publications. It keeps its manifest and refuses the other's segments, as 0.4.0 does. A complete fix needs a signed date in the manifest.
+
 **A fix that was undone.** Fetching the root with the cache mode `no-cache` made such a title play at once. But the browser then sends `Cache-Control: max-age=0` at every opening, so a CDN that obeys it would pass a premiere's
 whole audience to the origin. `web/test/differential.js` forbids that header, and failed. `no-store` and `reload` send a stronger one, and `only-if-cached` works only on the page's own origin.
 
 **Tests.** In `web/test/loading.test.js`: "plays a title that is published again while its old manifest is cached" and "a cached manifest is replaced ...".
-`web/test/publication.test.js` covers equal playlists with all four players, and replaces the expected failure.
+`web/test/publication.test.js` covers equal playlists with all four players, and a stale edge. Its CDN now sends `Last-Modified`, and its expected failure shows the remainder.
 
 The test "a title that is published again before Play ..." timed out in some runs, with and without this change. Its second uploader buffered only 4 s ahead, as a viewer
 does that waits for peers. Both uploaders now fill their buffer with `originOnly`, and then switch peers on. The assertions are unchanged.

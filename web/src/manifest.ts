@@ -64,7 +64,7 @@ export class Manifest {
   readonly #pages: Page[];
 
   private constructor(
-    private readonly root: Bytes,
+    readonly root: Bytes,
     /** The path of the top playlist. */
     readonly entry: string,
     private readonly tracks: Track[],

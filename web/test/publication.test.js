@@ -8,6 +8,9 @@ import { Site } from "./site/site.js";
 import { encodeTitle, publishTitle } from "./site/titles.js";
 
 const MARKER = "later publication";
+const [EARLIER_DATE, LATER_DATE] = [1, 2].map((day) => ({
+  "Last-Modified": new Date(Date.UTC(2020, 0, day)).toUTCString(),
+}));
 
 describe("a later publication", { skip: findSkipReason("chrome"), concurrency: 3 }, () => {
   let site, browser;
@@ -34,16 +37,26 @@ describe("a later publication", { skip: findSkipReason("chrome"), concurrency: 3
     return viewer;
   }
 
-  /** Opens the title, publishes it again with `edits`, and reopens it. The browser caches the paths of `cachedPattern`. */
-  async function reopenAfterPublication(t, config, edits, cachedPattern = /\.manifest$/) {
+  /**
+   * Opens the title, publishes it again with `edits`, and reopens it. The browser caches the paths of `cachedPattern`.
+   * `dates` holds the Last-Modified header of each publication.
+   */
+  async function reopenAfterPublication(
+    t,
+    config,
+    edits,
+    { cachedPattern = /\.manifest$/, dates = [EARLIER_DATE, LATER_DATE] } = {},
+  ) {
     const viewer = await createViewer(t, config);
+    let date = dates[0];
     viewer.cdn.intercept = ({ path }) => ({
-      headers: { "Cache-Control": cachedPattern.test(path) ? "max-age=600" : "no-store" },
+      headers: { "Cache-Control": cachedPattern.test(path) ? "max-age=600" : "no-store", ...date },
     });
     await publishTitle(site.cluster, config.title, { form: "short" });
     await (await viewer.open(browser)).waitForPosition(0.1);
     await viewer.page.goto("about:blank");
     await publishTitle(site.cluster, config.title, { form: "short", edits });
+    date = dates[1];
     viewer.state = { errors: [], fatalErrors: [] };
     await viewer.page.goto(viewer.pageUrl);
     await viewer.waitUntil("it gets the later bytes or fails", (state) => state.forgedAppendCount || state.errors[0]);
@@ -76,9 +89,40 @@ describe("a later publication", { skip: findSkipReason("chrome"), concurrency: 3
     const edits = await markSegment("short", 1);
     const data = await readFile(join(await encodeTitle("short"), "init-stream0.m4s"));
     edits["init-stream0.m4s"] = () => Buffer.concat([data, Buffer.from("\0\0\0\x08free")]);
-    const viewer = await reopenAfterPublication(t, { title: "init" }, edits, /\.manifest$|init-/);
+    const viewer = await reopenAfterPublication(t, { title: "init" }, edits, { cachedPattern: /\.manifest$|init-/ });
     assert.deepEqual([viewer.errorCodes, viewer.state.forgedAppendCount], [["integrity"], 0]);
   });
+
+  test("expected failure, K122: it is refused if the CDN sends no Last-Modified", async (t) => {
+    const viewer = await reopenAfterPublication(t, { title: "undated" }, await markSegment("short", 1), { dates: [] });
+    assert.deepEqual([viewer.errorCodes[0], viewer.state.forgedAppendCount], ["integrity", 0]);
+  });
+
+  for (const [name, currentDate, staleDate] of [
+    ["earlier", LATER_DATE, EARLIER_DATE],
+    ["equal", LATER_DATE, LATER_DATE],
+    ["absent"],
+  ]) {
+    test(`it is not replaced from a stale edge whose Last-Modified is ${name}`, async (t) => {
+      const title = `stale-${name}`;
+      const viewer = await createViewer(t, { title, options: { swarm: undefined } });
+      await publishTitle(site.cluster, title, { form: "short", edits: await markSegment("short", 3) });
+      const staleFiles = new Map();
+      for (const path of [`/${title}/chunk-stream0-00003.m4s`, `/${title}/chunkpay.manifest`])
+        staleFiles.set(path, await readFile(join(viewer.cdn.directory, path)));
+      await publishTitle(site.cluster, title, { form: "short" });
+      // The edge answers once for the segment, and then once for the manifest.
+      viewer.cdn.intercept = ({ path }) => {
+        const [[stalePath, body] = []] = staleFiles;
+        if (path !== stalePath) return { headers: currentDate };
+        staleFiles.delete(path);
+        return { body, headers: staleDate };
+      };
+      await viewer.open(browser);
+      await viewer.waitUntil("it is past the segment", (state) => state.forgedAppendCount || state.bufferedEnd > 5.5);
+      assert.deepEqual([viewer.state.forgedAppendCount, viewer.state.fatalErrors, staleFiles.size], [0, [], 0]);
+    });
+  }
 
   test("a mismatch is reported although the player gives up during the search for one", async (t) => {
     await publishTitle(site.cluster, "abandoned", { form: "short" });
@@ -103,10 +147,12 @@ describe("a later publication", { skip: findSkipReason("chrome"), concurrency: 3
     await (await uploader.open(browser)).waitUntil("it has buffered", (state) => state.bufferedEnd > 25);
     await uploader.waitUntil("it is connected", ({ statistics }) => statistics?.connected);
     const viewer = await createViewer(t, { title: "playing", bufferSeconds: 10, isFunded: true });
+    viewer.cdn.intercept = () => ({ headers: EARLIER_DATE });
     await (await viewer.open(browser)).waitForStatistic("spent", 1);
     uploader.run("pause");
     const { spent } = viewer.state.statistics;
     await publishTitle(site.cluster, "playing", { edits: await markSegment("simple", 46) });
+    viewer.cdn.intercept = () => ({ headers: LATER_DATE });
     viewer.run("seek", 90);
     await viewer.waitUntil("it gets the later bytes or fails", (state) => state.forgedAppendCount || state.errors[0]);
     assert.deepEqual(viewer.state.errors, []);
