@@ -214,10 +214,32 @@ func TestUploaderRetiresItsHandleAfterItsWithdrawal(t *testing.T) {
 			}
 			f.takeFrames("uploader")
 			testutil.RequireNoError(t, uploader.Close(t.Context()))
-			hasRetired := slices.ContainsFunc(f.takeFrames("uploader"), func(frame fakeservice.Frame) bool {
-				return slices.Contains(frame.ListTypes(), protocol.TypeRetireHandles)
-			})
-			testutil.RequireEqual(t, "the handle is retired", hasRetired, spareKbps > 0)
+			testutil.RequireEqual(t, "the handle is retired", f.takeRetirement("uploader"), spareKbps > 0)
 		})
 	}
+}
+
+func TestRetirementThatEndPairsCouldNotSendIsSentAtClose(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		uploader := f.startClient("uploader")
+		f.startPair(f.startClient("downloader"), uploader).transferChunks(1)
+		f.Update(func() { f.RefuseDial = func(string) bool { return true } })
+		uploader.Disconnect(0)
+		completeExchange()
+		testutil.RequireEqual(t, "Connected at EndPairs", uploader.Connected(), false)
+		uploader.EndPairs()
+		f.Update(func() { f.RefuseDial = nil })
+		advanceTime(time.Minute)
+		testutil.RequireEqual(t, "Connected at Close", uploader.Connected(), true)
+		f.takeFrames("uploader")
+		testutil.RequireNoError(t, uploader.Close(t.Context()))
+		testutil.RequireEqual(t, "the handle is retired", f.takeRetirement("uploader"), true)
+	})
+}
+
+// takeRetirement forgets the frames of the account name, and reports whether one had a RetireHandles.
+func (f *fixture) takeRetirement(name string) bool {
+	return slices.ContainsFunc(f.takeFrames(name), func(frame fakeservice.Frame) bool {
+		return slices.Contains(frame.ListTypes(), protocol.TypeRetireHandles)
+	})
 }

@@ -70,6 +70,6 @@ rewrites or withholds its playlists. The changelog has the step for each. An enc
 `web/test/keys.test.js` checks 20,000 seeded playlists against the parser of hls.js. With ffmpeg, each of the three remainders gave 15 foreign frames before the change, and none after it. No real DRM system was run.
 
 **A regression of the final fix,** found by a tester (a model). A title without key tables was refused if the paths of its segments had an imported variable. `watch` and the page now take the variables from the signed top playlist.
-`TestSignedKeysAreFoundInEveryFormOfTitle` has such a path, and failed without the change. The page's part is shown only by the tester's script, which publishes with release 0.4.0.
+`TestSignedKeysAreFoundInEveryFormOfTitle` has such a path, and failed without the change. `web/test/signed-imports.test.js` shows the page's part, and also fails without it.
 The same tester found that `watch` read a key table only from the title's own directory, so that an outage of that CDN stalled the title. It now also tries the signed base URLs, as for the manifest's pages.
 `TestKeyTableComesFromASecondCDNInAnOutage` timed out without the change, and the tester's script passes.

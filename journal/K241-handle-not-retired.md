@@ -10,4 +10,4 @@ A tester, which is a model, found it on real processes. 0.4.0 has it too.
 
 **Cost.** One more request at the close of a viewer that offered upload earlier and has stopped.
 
-**Test.** `TestUploaderRetiresItsHandleAfterItsWithdrawal`.
+**Tests.** `TestUploaderRetiresItsHandleAfterItsWithdrawal` and `TestRetirementThatEndPairsCouldNotSendIsSentAtClose`.
