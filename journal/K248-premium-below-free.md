@@ -10,4 +10,4 @@ A tester, which is a model, found it in Chromium. **It is fixed only for video.j
 
 **What remains.** No fix was tried for Shaka or for DASH, where the adapters do not have a rendition's URL. `publish` could refuse such a ladder, but that would not help a published title.
 
-**Tests.** `web/test/premium-layouts.test.js`, and "expected failure, K248" in `web/test/renditions.test.js`.
+**Tests.** `web/test/premium-layouts.test.js` has the test of the fix. Its three expected failures play the remaining cases in Chromium, so a fix in an adapter would end them.

@@ -49,4 +49,20 @@ describe("a premium layout", { skip: findSkipReason("chrome"), concurrency: 2 },
       [],
     );
   });
+
+  for (const [player, format, premium] of [
+    ["shaka", "hls", "media_0.m3u8"],
+    ["shaka", "dash", "main.mpd#0"],
+    ["videojs", "dash", "main.mpd#0"],
+  ]) {
+    test(`expected failure, K248: ${player} with ${format} selects no free rendition first if the lowest is premium`, async (t) => {
+      const title = `lowest-${player}-${format}`;
+      await publishTitle(site.cluster, title, { form: "ladder", flags: ["--premium", premium] });
+      const viewer = await site.createViewer({ title, player, format, bufferSeconds: 6 });
+      t.after(() => viewer.dispose());
+      const findVideoRequest = () => viewer.cdn.requests.find(({ path }) => /chunk-stream[012]-/.test(path));
+      await (await viewer.open(browser)).waitUntil("it requests a video segment", findVideoRequest, 20_000);
+      assert.match(findVideoRequest().path, /chunk-stream0-/);
+    });
+  }
 });

@@ -13,10 +13,6 @@ test("a premium variant above the free ones sets the limit", () => {
   assert.equal(findLimit(formatVariant("free.m3u8", 300_000), formatVariant("premium.m3u8", 900_000)), 900_000);
 });
 
-test("expected failure, K248: a premium variant below the free ones also locks those", () => {
-  assert.equal(findLimit(formatVariant("free.m3u8", 300_000), formatVariant("premium.m3u8", 210_000)), 210_000);
-});
-
 test("expected failure, K249: a variant whose audio is premium is not locked", () => {
   const audio = '#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="high",NAME="en",URI="premium.m3u8"\n';
   const variants = [formatVariant("low.m3u8", 300_000), formatVariant("high.m3u8", 900_000, ',AUDIO="high"')];
