@@ -52,8 +52,10 @@ type redeemer struct {
 	tokensEarned, creditEarned int64
 
 	lost, unknown droppedEarnings
-	// highestEarned is the highest Balance.Earned in a reply to a redemption.
-	highestEarned int64
+	// highestEarned is the highest Balance.Earned in a reply to a redemption, since the last
+	// reply that no other had overtaken. balanceReplyCount counts the replies with a balance.
+	highestEarned     int64
+	balanceReplyCount int
 	// storedNotBefore pauses the claims from wallets after one was refused as rate_limited.
 	storedNotBefore time.Time
 }

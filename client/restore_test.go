@@ -84,3 +84,22 @@ func TestCreditedTokensAreNotLostAfterAnUnseenRestore(t *testing.T) {
 		testutil.ExpectBug(t, "K227", violation)
 	})
 }
+
+// A restore takes back 10 tokens while the uploader runs, and a later chain is lost with 5 tokens that had no credit.
+func TestRunningClientReportsALossAfterARestore(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		downloader, uploader := f.startClient("downloader"), f.startClient("uploader")
+		pair := f.startPair(downloader, uploader)
+		pair.transferChunks(20)
+		testutil.RequireNoError(t, uploader.Flush(t.Context()))
+		f.Update(func() { f.FindBalance(deriveAccount("uploader")).Earned -= 10 * tokenEarning })
+		pair.transferChunks(1)
+		testutil.RequireNoError(t, uploader.Flush(t.Context()))
+		pair = f.startPair(downloader, uploader)
+		f.Update(func() { f.RefuseRedemption = func() Code { return protocol.CodeChainLost } })
+		pair.transferChunks(5)
+		advanceTime(time.Minute)
+		testutil.RequireEqual(t, "TokensUnknown", uploader.Stats().TokensUnknown, 0)
+		testutil.RequireEqual(t, "TokensLost", uploader.Stats().TokensLost, 5)
+	})
+}

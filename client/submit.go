@@ -52,13 +52,18 @@ func (r *redeemer) submitClaims(claims []*claim, now time.Time) {
 		redeem.Redemptions[index] = claim.redemption
 		submissions[index] = submission{claim, &redeem.Redemptions[index], findEarliest(r.findClaimDeadline(claim), now), claim.newestTokenAt}
 	}
-	reply, heldClaims := new(protocol.Redeemed), slices.Clone(r.claims)
+	reply, heldClaims, earlierReplyCount := new(protocol.Redeemed), slices.Clone(r.claims), r.balanceReplyCount
 	pending := r.env.requests.startRequest(now, redeem, reply, func(timing Timing, refusal *Error) {
 		if refusal == nil && len(reply.Results) != len(submissions) {
 			refusal = protocol.Errorf(CodeUnknown, "the reply has %d results for %d redemptions", len(reply.Results), len(submissions))
 		}
 		earned := int64(unknownEarnings)
 		if refusal == nil && reply.HasBalance {
+			if r.balanceReplyCount == earlierReplyCount {
+				// No reply has overtaken this one, so a higher value is from before a restore.
+				r.highestEarned = 0
+			}
+			r.balanceReplyCount++
 			// A later reply may have overtaken this one, and its credit have been recorded.
 			r.highestEarned = max(r.highestEarned, reply.Balance.Earned)
 			earned = r.highestEarned

@@ -12,6 +12,9 @@ and lost if they exceed all earnings. They are not simply lost, because a restor
 
 **Cost.** If the restore has lowered the account's earnings, the tokens of a lost chain may be unknown where they were lost.
 
+**In a running client.** A model gave a second lead, which was reproduced only in a simulation. The client compared with the highest `Balance.Earned` of its lifetime, so after a restore it called lost tokens unknown.
+That maximum is needed only for replies that overtake each other, and now starts again at each reply that none has overtaken. `TestRunningClientReportsALossAfterARestore` fails without that.
+
 **What remains.** If no reply shows the lower earnings, 3 tokens taken back and 5 credited look exactly like 2 credited, so 3 are called lost when their chain expires. The replies of both histories are equal, so no rule in the client can
 tell them apart. That needs the generation of the payee's shard in the reply and in the wallet, and clients of 0.4.0 cannot decode a longer reply. Calling every such token unknown would undo K3.
 
