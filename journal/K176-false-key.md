@@ -73,3 +73,5 @@ rewrites or withholds its playlists. The changelog has the step for each. An enc
 `TestSignedKeysAreFoundInEveryFormOfTitle` has such a path, and failed without the change. `web/test/signed-imports.test.js` shows the page's part, and also fails without it.
 The same tester found that `watch` read a key table only from the title's own directory, so that an outage of that CDN stalled the title. It now also tries the signed base URLs, as for the manifest's pages.
 `TestKeyTableComesFromASecondCDNInAnOutage` timed out without the change, and the tester's script passes.
+
+A stitcher's `EXT-X-SESSION-KEY` is left as it is. By its source, VLC only preloads that key, and applies neither it nor its IV to a segment. VLC was not run.
