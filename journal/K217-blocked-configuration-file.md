@@ -7,3 +7,4 @@ Each read from a broker compared the restore with the file's, and once a second 
 `TestPeekDoesNotWaitForALoad` covers the loading, and `TestGatewayReadsFromBrokersWhileItsConfigurationFileBlocks` its use with real brokers. Both fail if the load blocks. The tester's script passes.
 
 A gateway that dialed within that second dropped the new connection again, with its requests, which made two tests of restores fail now and then. Each dial now waits up to 100 ms for a new read of the file.
+`TestGatewayDialsWithTheRestoreThatItsFileHasJustReceived` fails without that.

@@ -9,4 +9,5 @@ A first version made `--rollout 100` fail then. That was wrong, because it does 
 
 **Cost.** One more read of the settings at each broker, and 15 s more before such a command ends during an outage.
 
-**Test.** `TestRolloutIsStoredDespiteAnIsolatedBroker`, with real processes. The tester's script passes.
+**Tests.** `TestRolloutOfZeroIsStoredWhileThePreferredBrokerHangs` fails without the choice of a broker, and `TestRolloutIsStoredByALedgerThatReturnsAfterTheOrder` without the further 15 s.
+`TestRolloutIsStoredDespiteAnIsolatedBroker` has real processes, and passes with either half. The tester's script passes.

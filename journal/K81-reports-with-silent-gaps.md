@@ -21,3 +21,4 @@ earlier disks had, because the search for the last shared entry looked for a new
 `TestCursorOfADiscardedHistoryIsRefused`, `TestEventsWaitForTheirReferences` and `TestPaymentsStateWhatTheRetentionHasDeleted`. The testers' three scripts pass.
 
 An archive from a cluster's first second can have a shard without entries, and `rings` then said that it ends in 1970. Such a shard now counts as archived up to the cluster's start. `TestRingIsReportedFromTheFeed` had failed in 4 of 12 runs on an idle host.
+`TestShardWithoutEntriesEndsThePaymentsAtTheStartOfTheCluster` fails without that, both for the replay and for the hourly files.

@@ -151,16 +151,29 @@ func TestBrokerChangeThatWasDelayedAfterItsStartUndoesNoLaterOne(t *testing.T) {
 	testutil.RequireEqual(t, "draining", testutil.Must(testutil.Must(h.admin.GetBestStatus(h.ctx)).FindBroker(hungID)).Draining, false)
 }
 
+// Every round checks its attempts, and a further one follows only if a stall of the host has kept them apart.
 func TestConcurrentAttemptsOfARemovalAllSucceed(t *testing.T) {
 	t.Parallel()
+	for range 5 {
+		if checkAttemptsOfARemoval(t) {
+			return
+		}
+	}
+	t.Errorf("no round has started two attempts within %v", mtls.ControlDialTimeout)
+}
+
+// checkAttemptsOfARemoval reports whether the second attempt started before the first could have removed the member.
+func checkAttemptsOfARemoval(t *testing.T) (hasOverlap bool) {
 	h := startClusterWith(t, cluster.Options{BrokerCount: 4, GatewayCount: 1, Configure: func(settings *config.Cluster) { settings.ShardCount = 1 }})
 	h.requireOutput("broker drain 4", true, "is drained")
 	// Each attempt reads the members, and then waits for the hung broker.
 	testutil.RequireNoError(t, h.Pause(cluster.Broker(4)))
 	var attempts sync.WaitGroup
-	for index := range 3 {
+	var startTimes [3]time.Time
+	for index := range startTimes {
 		connection := h.connectAdmin(index)
 		attempts.Go(func() {
+			startTimes[index] = time.Now()
 			if status := connection.callUntilFinal(http.MethodDelete, admin.PathBrokers+"4", "remove", ""); status != http.StatusOK {
 				t.Errorf("attempt %d has status %d, expected 200", index, status)
 			}
@@ -170,6 +183,7 @@ func TestConcurrentAttemptsOfARemovalAllSucceed(t *testing.T) {
 	attempts.Wait()
 	testutil.RequireNoError(t, h.Kill(cluster.Broker(4)))
 	testutil.RequireEqual(t, "count of brokers", len(testutil.Must(h.admin.GetSettings(h.ctx)).Brokers), 3)
+	return startTimes[1].Sub(startTimes[0]).Abs() < mtls.ControlDialTimeout
 }
 
 func TestAdminAPIRefusesAnOmittedMemberAndAUsedID(t *testing.T) {
