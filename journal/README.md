@@ -401,3 +401,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K255: Beyond 256 billing operations, earnings paid both a chain and an invoice](K255-long-timeline-uses-earnings-twice.md)
 - [K258: In a long timeline, a chargeback can take later earnings in place of allowance](K258-long-timeline-takes-earnings.md)
 - [K252: a running backup never found the successor of its only broker](K252-backup-loses-a-replaced-broker.md)
+- [K256: `reconcile --since` skipped the operations that an abandoned restore brought back](K256-reconcile-since-skips-returned-operations.md)
+- [K257: disks that an override had given up acknowledged a deposit, which was then lost](K257-disks-return-after-an-override.md)

@@ -113,6 +113,18 @@ func TestKillSwitchOutlastsARestoreThatLosesIt(t *testing.T) {
 	h.waitForMetadata(late, "rollout 100", func(metadata *wire.Metadata) bool { return metadata.RolloutPercent == 100 })
 }
 
+// abandonRestore returns from the first restore to the data directories in earlierPath.
+func (h *harness) abandonRestore(earlierPath string) {
+	h.t.Helper()
+	h.applyToBrokers(h.Kill)
+	testutil.RequireNoError(h.t, os.RemoveAll(h.Config.ResolvePath("data")))
+	testutil.RequireNoError(h.t, os.Rename(earlierPath, h.Config.ResolvePath("data")))
+	abandoned := testutil.Must(config.Load(h.Config.Directory))
+	abandoned.Restore, abandoned.OverrideGeneration = config.Restore{}, abandoned.Restore.Generation
+	testutil.RequireNoError(h.t, abandoned.Save())
+	h.restartBrokers()
+}
+
 func TestGatewayFollowsAnAbandonedRestore(t *testing.T) {
 	t.Parallel()
 	h := startCluster(t)
@@ -128,13 +140,7 @@ func TestGatewayFollowsAnAbandonedRestore(t *testing.T) {
 	h.changePrice(surviving, 110)
 	h.changePrice(withUnchangedFile, 115)
 
-	h.applyToBrokers(h.Kill)
-	testutil.RequireNoError(t, os.RemoveAll(h.Config.ResolvePath("data")))
-	testutil.RequireNoError(t, os.Rename(earlierPath, h.Config.ResolvePath("data")))
-	abandoned := testutil.Must(config.Load(h.Config.Directory))
-	abandoned.Restore, abandoned.OverrideGeneration = config.Restore{}, abandoned.Restore.Generation
-	testutil.RequireNoError(t, abandoned.Save())
-	h.restartBrokers()
+	h.abandonRestore(earlierPath)
 	h.changePrice(surviving, 120)
 	h.changePrice(withUnchangedFile, 125)
 }

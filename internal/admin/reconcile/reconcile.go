@@ -80,8 +80,8 @@ func (r *Reconciler) AddDeposit(deposit admin.Deposit) {
 	r.deposits[op.HashReference(deposit.Reference)] = expectedDeposit{account: r.deriveAccountID(deposit.Account), amount: deposit.Amount, class: deposit.Class}
 }
 
-// CheckArchive passes to report each Finding from since on, shard by shard. It continues past
-// damage and times without history, and then returns them as an error.
+// CheckArchive passes to report each Finding from since on, shard by shard, and each earlier one that
+// follows since in the archive. It continues past damage and times without history, and then returns them as an error.
 func (r *Reconciler) CheckArchive(ctx context.Context, stored *archive.Archive, since time.Time, report func(Finding)) (summary Summary, err error) {
 	for _, shard := range stored.ListReports() {
 		// uncountedThrough is the entry count of the last event before since.
@@ -100,7 +100,7 @@ func (r *Reconciler) CheckArchive(ctx context.Context, stored *archive.Archive, 
 			}
 			// An event before since also uses up its row, so that a later repeat is no match.
 			cause := r.classifyEvent(event)
-			if eventTime.Before(since) {
+			if eventTime.Before(since) && !isArchivedAfter(event, since) {
 				uncountedThrough = event.EntryCount
 				return
 			}
@@ -124,10 +124,15 @@ func (r *Reconciler) CheckArchive(ctx context.Context, stored *archive.Archive, 
 	return summary, err
 }
 
+// isArchivedAfter reports whether a comparison that ended at since or later can have missed event, whatever its time.
+func isArchivedAfter(event *archive.Event, since time.Time) bool {
+	return !time.UnixMilli(event.MaxEarlierMillis).Before(since)
+}
+
 // checkHistoryGaps fails if event stands for operations from since on that the archive lacks.
 func checkHistoryGaps(event *archive.Event, since time.Time) (err error) {
 	for _, gap := range event.HistoryGaps {
-		if gap.Until.After(since) {
+		if gap.Until.After(since) || isArchivedAfter(event, since) {
 			err = errors.Join(err, fmt.Errorf("shard %d is not compared in full: %v", event.Shard, gap))
 		}
 	}

@@ -39,6 +39,9 @@ type Event struct {
 	// EntryCount is that of the event's entry, also within a gap. For an EventGap, it is that of the last entry which the
 	// history after the gap shares with the one before. The events of later entries have been discarded.
 	EntryCount uint64 `json:"-"`
+	// MaxEarlierMillis is the latest time that the archive has before the event's entry or gap. It exceeds
+	// TimeMillis where time has stepped back, as in the entries that the disks of before a restore bring back.
+	MaxEarlierMillis int64 `json:"-"`
 }
 
 // eventReader adds the notes to the events of a replay.
@@ -48,6 +51,8 @@ type eventReader struct {
 	// waitsForNotes ends the replay before the first entry whose notes the backup has yet to fetch.
 	waitsForNotes bool
 	observe       func(*Event)
+	// maxMillis is Event.MaxEarlierMillis for the next events.
+	maxMillis int64
 	// failure ends the replay at a gap.
 	failure error
 	// entryEvents holds the events of the entry being applied.
@@ -144,10 +149,15 @@ func (r *eventReader) emitEntry() error {
 		if event.Kind == ledger.EventEscrowed || event.Kind == ledger.EventEarned || event.Kind == ledger.EventSettled {
 			event.Chain = &event.Event.Chain
 		}
-		r.observe(event)
+		r.emitEvent(event)
 	}
-	r.entryEvents = r.entryEvents[:0]
+	r.entryEvents, r.maxMillis = r.entryEvents[:0], max(r.maxMillis, r.recorder.GetCatalog().Open.EndMillis)
 	return nil
+}
+
+func (r *eventReader) emitEvent(event *Event) {
+	event.MaxEarlierMillis = r.maxMillis
+	r.observe(event)
 }
 
 func (e *Event) setNote(note []byte) {
@@ -199,6 +209,8 @@ func (r *eventReader) readRecords(segment history.Segment) []history.Record {
 }
 
 func (r *eventReader) emitGap(before, after *ledger.Snapshot) {
+	r.maxMillis = max(r.maxMillis, before.Time().UnixMilli())
+	defer func() { r.maxMillis = max(r.maxMillis, after.Time().UnixMilli()) }()
 	if r.failure = cmp.Or(r.failure, r.checkHash()); r.failure != nil || !r.cursor.isAfter(r.after.Cursor) {
 		return
 	}
@@ -233,7 +245,7 @@ func (r *eventReader) emitGap(before, after *ledger.Snapshot) {
 			event.HistoryGaps = append(event.HistoryGaps, gap)
 		}
 	}
-	r.observe(&event)
+	r.emitEvent(&event)
 	precedesFork := r.archive.getCatalog().Indexed.Timeline > r.cursor.Timeline && r.archive.findFork(r.cursor.Timeline) != 0
 	for _, segment := range segments {
 		if segment == open {
@@ -289,6 +301,6 @@ func (r *eventReader) emitItems(records []history.Record, startCount uint64, sta
 	}
 	slices.SortStableFunc(events, func(a, b Event) int { return cmp.Compare(a.EntryCount, b.EntryCount) })
 	for index := range events {
-		r.observe(&events[index])
+		r.emitEvent(&events[index])
 	}
 }

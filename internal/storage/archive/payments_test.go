@@ -81,3 +81,36 @@ func TestPaymentsStateWhatTheRetentionHasDeleted(t *testing.T) {
 		}
 	}
 }
+
+func TestShardWithoutEntriesEndsThePaymentsAtTheStartOfTheCluster(t *testing.T) {
+	c, directory := newTestCluster(t, 1), t.TempDir()
+	start := time.Now().Add(-10 * time.Hour)
+	c.backUp(directory)
+	for shard := range uint16(testShardCount - 1) {
+		c.now = start.Add(time.Duration(shard) * time.Second)
+		c.applyBatch(shard, func(b *ledger.Batch) { b.Append(&op.Tick{}) })
+	}
+	c.backUp(directory)
+	for source, window := range map[string]time.Duration{"entries": graphSpan / 2, "hourly files": 24 * time.Hour} {
+		payments := testutil.Must(c.openArchive(directory).ReadPayments(t.Context(), time.Now().Add(-window)))
+		if payments.Until.UnixMilli() != start.UnixMilli() {
+			t.Errorf("the payments from the %s end at %v, expected %v", source, payments.Until, start)
+		}
+	}
+}
+
+func TestEventOfASlowerClockHasTheLatestEarlierTime(t *testing.T) {
+	c, directory := newFundedCluster(t)
+	c.backUp(directory)
+	shard, latest := testPayer.Shard(testShardCount), c.now.Add(time.Minute)
+	c.now = latest
+	c.applyBatch(shard, func(b *ledger.Batch) { b.Append(&op.Tick{}) })
+	c.now = latest.Add(-2 * time.Second)
+	c.applyBatch(shard, func(b *ledger.Batch) {
+		b.Append(&op.Deposit{Account: testPayer, Reference: op.HashReference("late"), Amount: 1, Class: payword.Cash})
+	})
+	c.backUp(directory)
+	var last Event
+	testutil.Must(c.openArchive(directory).ReplayWholeShard(t.Context(), shard, func(event *Event) { last = *event }))
+	testutil.RequireEqual(t, "times of the deposit", [2]int64{last.TimeMillis, last.MaxEarlierMillis}, [2]int64{c.now.UnixMilli(), latest.UnixMilli()})
+}
