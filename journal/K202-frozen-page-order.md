@@ -8,8 +8,9 @@
 The gateway's own clock has no part in it any more. The position alone would hide all pages after an abandoned restore. Accepting any page after a few seconds was rejected, because a paused leader can send its old pages when it resumes.
 That first fix let a former leader's page win if it arrived last with a later date, as from a clock that is 4 s fast. Within one generation, a lower position now also loses unless its date is over 30 s later,
 which is meant for a rollback of all disks. This case was found by reading, and shown only in the test.
-A tester (a model) then rolled all disks back within those 30 s, and the gateways ignored a freeze for good. A new leader now sends its pages once more after 35 s, with the date of that moment,
+A tester (a model) then rolled all disks back within those 30 s, and the gateways ignored a freeze for good. A new leader now sends its pages once more after 35 s, with the date at which that was due,
 which delays such a freeze by that long at most. `TestFreezeAfterAQuickRollbackReachesTheGateway` failed before that.
+Dated when it was sent, the repeat of a paused leader undid a freeze, as a reviewer (a model) showed with `TestLeaderThatResumesAfterItsRepeatWasDueUndoesNoFreeze`.
 
 **Cost.** One more message of about 40 bytes for each page.
 

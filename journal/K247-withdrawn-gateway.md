@@ -12,4 +12,4 @@ The first version marked only a lack of shards, and a second tester (a model) sh
 
 **What remains,** as an expected failure. If two gateways reach equally many shards, neither withdraws, and each serves only its own. A rule that breaks the tie was not tried.
 
-**Test.** `TestBrokerThatOnlyAWithdrawnGatewayReachesHandsItsShardsOver` and `TestGatewayThatWithdrawsForLackOfKeysTellsItsBrokers` fail without the fix, and the tester's `withdrawn-gateway-pins-shards.sh` exits with 0.
+**Test.** `TestBrokerThatOnlyAWithdrawnGatewayReachesHandsItsShardsOver` and `TestGatewayThatWithdrawsForLackOfKeysTellsItsBrokers` fail without the fix, and the tester's script exits with 0.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/admin"
@@ -70,6 +71,9 @@ func TestPricesDoNotChangeWhileAShardIsCutOff(t *testing.T) {
 	setPrice(changed)
 	status := connection.callUntilFinal(http.MethodPut, admin.PathSettings, "price", string(testutil.Must(json.Marshal(changed))))
 	testutil.RequireEqual(t, "status of the change", status, http.StatusConflict)
+	if _, err := h.admin.UpdateSettings(h.ctx, setPrice); err == nil || !strings.Contains(err.Error(), "prices and windows cannot change") {
+		t.Fatalf("the change ended with %v, expected a refusal that names the shard", err)
+	}
 	testutil.RequireEqual(t, "revision", testutil.Must(h.admin.GetSettings(h.ctx)).Revision, changed.Revision)
 
 	for _, broker := range far {

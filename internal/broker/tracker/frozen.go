@@ -100,7 +100,8 @@ func (p *FrozenPublisher) WithdrawShard(shard uint16) {
 	p.pages = slices.DeleteFunc(p.pages, func(page frozenPage) bool { return page.getShard() == shard })
 }
 
-// repeatDuePages gives the pages of each shard in repeatTimes the current date and a new revision, once.
+// repeatDuePages gives the pages of each shard in repeatTimes the date of that time and a new revision, once.
+// With the current date, a leader that resumes after a pause would replace the pages of its successor.
 func (p *FrozenPublisher) repeatDuePages(now time.Time) {
 	for shard, repeatAt := range p.repeatTimes {
 		if repeatAt.IsZero() || now.Before(repeatAt) {
@@ -110,7 +111,7 @@ func (p *FrozenPublisher) repeatDuePages(now time.Time) {
 		for index := range p.pages {
 			if page := &p.pages[index]; page.getShard() == shard {
 				p.lastRevision++
-				page.revision, page.ReadAtMillis = p.lastRevision, page.ReadAtMillis+now.Sub(page.createdAt).Milliseconds()
+				page.revision, page.ReadAtMillis = p.lastRevision, page.ReadAtMillis+max(0, repeatAt.Sub(page.createdAt)).Milliseconds()
 			}
 		}
 		slices.SortFunc(p.pages, func(a, b frozenPage) int { return cmp.Compare(a.revision, b.revision) })

@@ -211,3 +211,27 @@ func TestPageOfAFormerLeaderWithAFarLaterDateIsIgnored(t *testing.T) {
 	}
 	testutil.ExpectBug(t, "K202", err)
 }
+
+func TestLeaderThatResumesAfterItsRepeatWasDueUndoesNoFreeze(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		id := deriveTestAccount("alice")
+		sendPages := func(publisher *tracker.FrozenPublisher) {
+			publisher.SendPages()
+			f.fleet.deliverItems()
+		}
+		publish := func(entryCount uint64, accounts ...payword.AccountID) *tracker.FrozenPublisher {
+			publisher := tracker.NewFrozenPublisher(f.fleet.services[0])
+			publisher.PublishShard(id.Shard(f.ShardCount), f.ShardCount, accounts, wire.NewFrozenPosition(1, entryCount), time.Now())
+			sendPages(publisher)
+			return publisher
+		}
+		paused := publish(200)
+		time.Sleep(5 * time.Second)
+		successor := publish(300, id)
+		time.Sleep(36 * time.Second)
+		sendPages(successor)
+		time.Sleep(40 * time.Second)
+		sendPages(paused)
+		testutil.RequireEqual(t, "frozen", f.access.isFrozen(id), true)
+	})
+}
