@@ -12,4 +12,6 @@ The part of a gift returns without its expiry, as before.
 **Failed attempt.** The first fix measured new earnings by the account's `earned`, which sums both classes. A tester, which is a model, showed on real processes that promo earned after the settlement then turned
 a refund of cash into earnings. The restore now tracks such a payer's income in each class.
 
-**Test.** `TestRefundOfARestoreReturnsToTheDepositsOrEarningsThatPaid`.
+Another tester (a model) had two chains of one payer refunded. The first refund lowered the use from which the second was measured, so the second became a deposit. The refunds now go from the latest to the earliest.
+
+**Tests.** `TestRefundOfARestoreReturnsToTheDepositsOrEarningsThatPaid`, and `TestRefundsOfTwoChainsReturnToTheEarningsThatPaid`, which failed before that change. Both testers' scripts pass.

@@ -8,7 +8,7 @@
 
 **Fix.** The refund removes its use from the history. The restore counts the payer's billing records since that use, because removing the latest use would leave the tokens with the wrong deposit. No format changes.
 
-**What remains.** If a top-up between the settlement and the archive's end has already replaced the tokens, their refund raises the allowance above the level, and stays an addition. If a later top-up or lowering absorbs it,
+**What remains.** If a top-up between the settlement and the archive's end has already replaced the tokens, their refund raises the allowance above the level, and stays an addition. If a later top-up, lowering or correction absorbs it,
 the chargeback of the earlier top-up still charges the tokens. Removing the use there too would leave the refund with an account whose top-ups were all charged back, so that was not done.
 
-**Tests.** `TestChargebackChargesNoTokensThatARestoreRefunded`. The tester's script passes for cash and for allowance. `TestChargebackChargesNoRefundedTokensThatATopUpHadReplaced` is expected to fail.
+**Tests.** `TestChargebackChargesNoTokensThatARestoreRefunded` and `TestRefundOfARestoreFindsItsUseBehindOtherRecords`. No test depends on the search for the use ending at a top-up. The tester's script passes for cash and for allowance. `TestChargebackChargesNoRefundedTokensThatATopUpHadReplaced` is expected to fail.

@@ -71,7 +71,8 @@ func (r *Reconciler) Reconcile() (result Reconciliation) {
 			result.UnfundedCredit += r.shards[event.Chain.PayeeShard].writeOffRedemption(&event)
 		}
 	}
-	for _, event := range r.settlements {
+	// Each refund undoes the use since its settlement, so the latest goes first.
+	for _, event := range slices.Backward(r.settlements) {
 		if mark, wasOpen := r.shards[event.Chain.PayeeShard].closeReceivedChain(event.Chain); wasOpen {
 			result.RefundedCredit += r.shards[event.Chain.PayerShard].reduceSettlement(&event, mark)
 		}

@@ -114,3 +114,24 @@ func TestRefundOfARestoreReturnsToTheDepositsOrEarningsThatPaid(t *testing.T) {
 		expectEqual(t, fmt.Sprintf("deposits with %+v", testCase), reclaim.Pending-result.Amount, testCase.deposits)
 	}
 }
+
+func TestRefundsOfTwoChainsReturnToTheEarningsThatPaid(t *testing.T) {
+	for _, class := range []payword.Class{payword.Cash, payword.Promo} {
+		d := newEarningDevice(t, class)
+		d.tariff.Price = 100
+		chains, payerShard, payeeShard := []payword.Terms{d.openChain(payee, 1), d.openChain(payee, 1)}, d.shards[d.findShard(payer)], d.shards[d.findShard(payee)]
+		beforeRedemption, reconciler := encodeSnapshot(t, payeeShard.Snapshot()), NewReconciler(d.shards)
+		for _, terms := range chains {
+			d.redeemChain(terms, 1, true)
+		}
+		message, _ := payeeShard.AppendSettlement(nil, payerShard.id, Cursor{})
+		restoreShard(t, payeeShard, beforeRedemption)
+		testutil.RequireNoError(t, reconciler.ApplyUnmatched(payerShard, func() error {
+			d.applyBatch(payerShard.id, func(b *Batch) { b.Append(&op.Deliver{Message: message}) })
+			return nil
+		}))
+		expectEqual(t, "refunded credit", reconciler.Reconcile().RefundedCredit, 200)
+		result := d.applyOperation(&op.Adjust{Account: payer, Reference: d.makeReference(), Amount: -5000, Class: class})
+		expectEqual(t, fmt.Sprint("correction of ", class), result.Amount, 0)
+	}
+}

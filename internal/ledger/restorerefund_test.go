@@ -60,4 +60,28 @@ func TestChargebackChargesNoRefundedTokensThatATopUpHadReplaced(t *testing.T) {
 	a.lowerAllowance(100)
 	a.applyOperation(chargeback)
 	testutil.ExpectBug(t, "K254", compareTotal(a, 100))
+
+	a, chargeback = refundInRestore(t, payword.Allowance, nil, func(a *oracleAccount) { a.depositDisputable(payword.Allowance, 100) })
+	a.adjustDeposits(payword.Allowance, -140)
+	a.applyOperation(chargeback)
+	testutil.ExpectBug(t, "K254", compareTotal(a, 0))
+}
+
+func TestRefundOfARestoreFindsItsUseBehindOtherRecords(t *testing.T) {
+	a, chargeback := refundInRestore(t, payword.Cash, nil, func(a *oracleAccount) {
+		a.depositDisputable(payword.Cash, 70)
+		a.tariff.QualityPrice = 1
+		expectEqual(t, "code of the spend", a.spendCash(protocol.PurposeQuality, 70).Code, protocol.CodeOK)
+		a.adjustDeposits(payword.Cash, -10)
+	})
+	a.adjustDeposits(payword.Cash, -90)
+	a.applyOperation(chargeback)
+	expectEqual(t, "balance after a correction", a.getBalance(payer), protocol.Balance{})
+
+	var second *op.ChargeBack
+	a, chargeback = refundInRestore(t, payword.Allowance, func(a *oracleAccount) { second = a.depositDisputable(payword.Allowance, 120) }, nil)
+	a.lowerAllowance(0)
+	a.applyOperation(chargeback)
+	a.applyOperation(second)
+	expectEqual(t, "balance after a top-up", a.getBalance(payer), protocol.Balance{})
 }

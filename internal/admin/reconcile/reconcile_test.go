@@ -22,6 +22,9 @@ func TestMissingHistoryFailsUnlessItPrecedesSince(t *testing.T) {
 			t.Errorf("since %v yields the error %v, expected an error: %t", since, err, expectsError)
 		}
 	}
+	if event.MaxEarlierMillis = until.UnixMilli(); checkHistoryGaps(event, until) == nil {
+		t.Error("a gap that was archived after since yields no error")
+	}
 }
 
 func TestRowOfAFileExplainsOneDeposit(t *testing.T) {
