@@ -75,3 +75,9 @@ The same tester found that `watch` read a key table only from the title's own di
 `TestKeyTableComesFromASecondCDNInAnOutage` timed out without the change, and the tester's script passes.
 
 A stitcher's `EXT-X-SESSION-KEY` is left as it is. By its source, VLC only preloads that key, and applies neither it nor its IV to a segment. VLC was not run.
+
+**Three more regressions,** found by a tester (a model). `watch` refused a stitched, encrypted title after one status 500 for its key table. In an outage of the title's host, it took a playlist that a stitcher on another signed base URL
+had rewritten for a forgery, and it never tried a third base URL. The table was read like a playlist of the player, which may repeat a request, and with one alternative only. Status 500 for it is now an outage of that host.
+An alternative that refuses a file or serves other bytes is passed over for the next one, and that also holds for the playlists of a title without a stitcher. The cost is that a lasting status 500 delays the refusal by 5 minutes.
+All four cases of `TestKeyTableIsReadDespiteFaultsOfTheCDNs` failed without the change, and the tester's script passes in its three modes.
+`TestOutageDoesNotAdmitAFalseKey` expected the refusal after status 500. It now expects the signed IV at the first request, as after 503, and still the refusal for a clear title.

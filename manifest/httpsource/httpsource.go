@@ -203,11 +203,17 @@ func (s *Source) sendRange(request *http.Request, path string, offset int64, siz
 	// A player has its own policy for status 500 on its files, but does not know those of the manifest.
 	isManifestFile := path == manifest.RootPath || strings.HasPrefix(path, manifest.PageDirectory+"/")
 	if err == nil && isManifestFile && response.StatusCode == http.StatusInternalServerError {
-		s.getHost(request.URL).recordFailure(response.Header)
 		response.Body.Close()
-		return nil, fmt.Errorf("HTTP status %d: %w", response.StatusCode, manifest.ErrUnavailable)
+		return nil, s.RecordOutage(request.URL, response)
 	}
 	return response, err
+}
+
+// RecordOutage counts response, which Do has returned for target, as a failure of
+// that host. Its result wraps manifest.ErrUnavailable.
+func (s *Source) RecordOutage(target *url.URL, response *http.Response) error {
+	s.getHost(target).recordFailure(response.Header)
+	return fmt.Errorf("HTTP status %d: %w", response.StatusCode, manifest.ErrUnavailable)
 }
 
 // readResponse fills buffer with the bytes of the file from offset on.

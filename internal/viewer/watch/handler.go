@@ -34,6 +34,8 @@ type exchange struct {
 	requested, upstream *url.URL
 	// localRoot is the URL, without a final slash, at which the player has reached the Viewer.
 	localRoot string
+	// isInternal is set for a file that the player has not requested, so that it cannot retry after status 500.
+	isInternal bool
 }
 
 // NewHandler returns the handler that serves the title's files at their own paths.

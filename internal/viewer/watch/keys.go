@@ -78,7 +78,7 @@ func (v *Viewer) identifyPlayerFile(served *servedPlaylist, target *url.URL) str
 // loadSignedPlaylist fetches and verifies the title's playlist or key table path.
 func (v *Viewer) loadSignedPlaylist(served *servedPlaylist, path string) (*playlist.Document, error) {
 	ctx, current := served.request.Context(), *served.exchange
-	current.resource = resource{titlePath: path}
+	current.resource, current.isInternal = resource{titlePath: path}, true
 	current.upstream = v.routes.addTitleQuery(httpsource.JoinPath(v.routes.titleURL, path))
 	text, _, err := v.fetchText(&current, v.routes.listCandidates(path), outageTimeout, manifest.MaxPlaylistSize)
 	if err == nil {

@@ -182,7 +182,7 @@ func TestOutageDoesNotAdmitAFalseKey(t *testing.T) {
 				return fails
 			})
 			entryURL := startStitchedTitle(t, content, files, formatMedia(falseKey, "t/0.ts"))
-			if status != http.StatusServiceUnavailable {
+			if status < http.StatusInternalServerError {
 				testutil.RequireEqual(t, "keys after "+http.StatusText(status), fetchKeyTags(t, entryURL), refusedKeys)
 			}
 			testutil.RequireEqual(t, "keys", fetchKeyTags(t, entryURL), expected)
@@ -233,4 +233,46 @@ func TestKeyTableComesFromASecondCDNInAnOutage(t *testing.T) {
 		return true
 	})
 	testutil.RequireEqual(t, "keys", fetchKeyTags(t, entryURL), formatSignedKey("0"))
+}
+
+func TestKeyTableIsReadDespiteFaultsOfTheCDNs(t *testing.T) {
+	for name, test := range map[string]struct {
+		// The first CDN answers faultCount requests for the table with status.
+		status, faultCount int
+		// secondTable is what the second CDN has instead of the table, or "" for nothing.
+		secondTable  string
+		isOnThirdCDN bool
+	}{
+		"one status 500":              {status: http.StatusInternalServerError, faultCount: 1},
+		"status 500 for good":         {status: http.StatusInternalServerError, faultCount: 1000, isOnThirdCDN: true},
+		"rewritten on the second CDN": {status: http.StatusServiceUnavailable, faultCount: 2, secondTable: "#EXTM3U\n"},
+		"only on the third CDN":       {status: http.StatusServiceUnavailable, faultCount: 1000, isOnThirdCDN: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			first, second, third, stitcher := startCDN(t), startCDN(t), startCDN(t), startCDN(t)
+			segmentURLs := []string{second.URL + "/t/0.ts", third.URL + "/t/1.ts"}
+			files := signFiles(t, map[string]string{"a.m3u8": formatMedia(trueKey, segmentURLs[0], segmentURLs[1]), "0.ts": "0", "1.ts": "1"})
+			first.addFiles("/t/", files)
+			for path := range files {
+				if strings.HasPrefix(path, manifest.KeyTablePrefix) && test.secondTable != "" {
+					second.addFiles("/t/", map[string]string{path: test.secondTable})
+				}
+			}
+			if test.isOnThirdCDN {
+				third.addFiles("/t/", files)
+			}
+			var requestCount atomic.Int64
+			first.setIntercept(func(writer http.ResponseWriter, request *http.Request) bool {
+				isFault := strings.Contains(request.URL.Path, manifest.KeyTablePrefix) && requestCount.Add(1) <= int64(test.faultCount)
+				if isFault {
+					writer.WriteHeader(test.status)
+				}
+				return isFault
+			})
+			stitcher.addFiles("/", map[string]string{"stitched": formatMedia(falseKey, segmentURLs[0])})
+			fixture := newFixture(t, first.URL+"/t/")
+			fixture.options.Stitching = &watch.Stitching{PlaylistURL: stitcher.URL + "/stitched"}
+			testutil.RequireEqual(t, "keys", fetchKeyTags(t, fixture.startEntry(t)), formatSignedKey("0"))
+		})
+	}
 }

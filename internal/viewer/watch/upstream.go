@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/novellastream/chunkpay/manifest"
@@ -89,6 +90,9 @@ func (v *Viewer) fetchText(current *exchange, candidates []*url.URL, timeout tim
 			return err
 		}
 		defer response.Body.Close()
+		if current.isInternal && response.StatusCode == http.StatusInternalServerError {
+			return v.source.RecordOutage(target, response)
+		}
 		if err := manifest.CheckHTTPStatus(response.StatusCode); err != nil {
 			return err
 		}
@@ -99,13 +103,24 @@ func (v *Viewer) fetchText(current *exchange, candidates []*url.URL, timeout tim
 		return nil
 	}
 	fetchAny := func() error {
-		target := v.source.ChooseURL(candidates)
-		err := fetchFrom(target)
-		// A CDN of segments need not have the playlists, so its refusal says nothing about the file.
-		if err != nil && target != candidates[0] && !errors.Is(err, manifest.ErrUnavailable) {
-			err = fetchFrom(candidates[0])
+		for remaining := slices.Clone(candidates); ; {
+			target := v.source.ChooseURL(remaining)
+			err := fetchFrom(target)
+			if target == candidates[0] {
+				return err
+			}
+			if err == nil {
+				err = v.Title.VerifyFile(current.request.Context(), current.titlePath, data)
+				if !errors.Is(err, manifest.ErrHashMismatch) {
+					return nil // The caller verifies data, and handles every other error.
+				}
+			}
+			if errors.Is(err, manifest.ErrUnavailable) {
+				return err
+			}
+			// A CDN of segments need not have the playlists, and a stitcher rewrites them, so neither says anything about the file.
+			remaining = slices.DeleteFunc(remaining, func(other *url.URL) bool { return other == target })
 		}
-		return err
 	}
 	fetch := func() error { return retryWhileUnavailable(current.request.Context(), timeout, fetchAny) }
 	if err = fetch(); errors.Is(err, manifest.ErrForbidden) && current.titlePath != "" && v.getEntitlement(current.request.Context()) != nil {
