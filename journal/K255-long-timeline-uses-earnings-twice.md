@@ -9,4 +9,7 @@ The expiry of a gift had the same mistake, after which a correction took earned 
 
 **Fix.** In a replay, a correction or an expiry keeps what it has taken, and the tokens use the account's other credit. The billing history loses that use, so that a chargeback does not take the deposit again.
 
+**What remains.** Another tester (a model) showed that the move can raise a chargeback which had answered 0 with nothing pending. Without the disputed deposit, the replay lets an earlier correction take the deposit that funded the chain,
+whose tokens then become debt. No fix has been tried. A chargeback could be capped at the most that it has announced. `TestLongTimelineRaisesNoChargebackThatHasEnded` is expected to fail.
+
 **Tests.** `TestLongTimelineUsesEarningsAndCorrectedDepositsOnce` and `TestLongTimelineUsesNoGiftThatHasExpired`. The tester's script passes.

@@ -151,3 +151,22 @@ func TestChargebackTakesAllowanceBeforeLaterEarningsInALongTimeline(t *testing.T
 	}
 	testutil.ExpectBug(t, "K258", violation)
 }
+
+func TestLongTimelineRaisesNoChargebackThatHasEnded(t *testing.T) {
+	a := newOracleAccount(newOracleFixture(t), 0)
+	a.fundAccount(a.account, payword.Cash, 400)
+	terms := a.escrowAmount(400, 1)
+	chargeback := a.depositDisputable(payword.Cash, 400)
+	a.adjustDeposits(payword.Cash, -800)
+	expectEqual(t, "amount of the chargeback", a.applyOperation(chargeback).Amount, 0)
+	for range maxTimelineLength {
+		a.fundAccount(a.account, payword.Promo, 1)
+	}
+	a.redeemChain(terms, 1, true)
+	a.drainOutboxes()
+	var violation error
+	if debt := a.getBalance(a.account).Debt; debt != 0 {
+		violation = fmt.Errorf("the debt is %d, expected 0", debt)
+	}
+	testutil.ExpectBug(t, "K255", violation)
+}
