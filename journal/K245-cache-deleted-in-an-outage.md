@@ -12,3 +12,6 @@ The list is read again when a title has started, and during an outage after 30 s
 **Cost.** An outage of the origin causes up to five more reads of the list by each seeder.
 
 **Tests.** `TestStoredTitleSurvivesAnOutageAtTheStart` and `TestListOfPremieresIsReadSoonAfterAnOutage` failed without the fix. The tester's script passes.
+
+**Earlier titles.** A second tester (a model) found the same mistake in `seed --earlier-titles`, which tried each title once and then served none. `mobile` also deleted the cache of such a title. After an outage or a timeout, both now keep
+the cache and repeat the attempt in the background, after 1 s, doubling to 30 s. Until the origin answers, that cache is not counted against the limit. `TestEarlierTitleIsServedAfterAnOutage` failed for both without the fix, and the tester's script passes.

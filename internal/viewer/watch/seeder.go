@@ -16,6 +16,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/manifest/httpsource"
 	"github.com/novellastream/chunkpay/peer"
@@ -25,6 +26,9 @@ import (
 
 // maxSlotCount leaves slots for the earlier titles that are starting or closing.
 const maxSlotCount = 3 * seed.MaxTitles
+
+// During an outage, the delay between two attempts to serve an earlier title doubles within these bounds.
+const minOutageDelay, maxOutageDelay = time.Second, 30 * time.Second
 
 // SeederOptions configures a Seeder.
 type SeederOptions struct {
@@ -44,7 +48,7 @@ type Seeder struct {
 	options SeederOptions
 	origin  *httpsource.Source
 	lock    *flock.Flock
-	// ctx ends at Close, which waits for handovers, the goroutines of TakeCache.
+	// ctx ends at Close, which waits for handovers, the goroutines of TakeCache and serveCache.
 	ctx       context.Context
 	cancel    context.CancelFunc
 	handovers sync.WaitGroup
@@ -175,21 +179,48 @@ func (s *Seeder) TakeCache(name, cacheDirectory string) {
 }
 
 // serveCache serves a cache as an earlier title, and calls release once it no longer does.
+// During an outage of the origin, it keeps the cache and repeats the attempt in the background.
 func (s *Seeder) serveCache(ctx context.Context, name, cacheDirectory, walletPath string, release func()) {
+	attempt := func(ctx context.Context) (isFinal bool) {
+		isServed, err := s.startEarlierTitle(ctx, name, cacheDirectory, walletPath, release)
+		if errors.Is(err, manifest.ErrUnavailable) || errors.Is(err, context.DeadlineExceeded) {
+			return false
+		}
+		if !isServed {
+			release()
+		}
+		if err != nil && s.ctx.Err() == nil {
+			s.options.Peer.Logger.Warn("an earlier title cannot be served", "title", name, "error", err)
+		}
+		return true
+	}
+	if attempt(ctx) {
+		return
+	}
+	s.handovers.Go(func() {
+		for delay := minOutageDelay; sleep.For(s.ctx, delay) == nil; delay = min(2*delay, maxOutageDelay) {
+			if attempt(s.ctx) {
+				return
+			}
+		}
+		release()
+	})
+}
+
+// startEarlierTitle makes one attempt to serve a cache. If isServed is true, the seed.Seeder calls release.
+func (s *Seeder) startEarlierTitle(ctx context.Context, name, cacheDirectory, walletPath string, release func()) (isServed bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, manifestTimeout)
 	defer cancel()
 	// The Peer joins no swarm before KeepServing, which applies the current limits.
 	settings := peer.Settings{UploadBitsPerSecond: s.options.Settings.UploadBitsPerSecond, CacheSize: s.options.Settings.CacheSize}
 	p, err := s.startPeer(ctx, name, cacheDirectory, walletPath, peer.Config{Uplink: s.options.Peer.Uplink, Logger: s.options.Peer.Logger, Settings: settings})
-	if err == nil {
-		if s.KeepServing(p, release) {
-			return
-		}
-		err = p.Close(ctx)
+	if err != nil {
+		return false, err
 	}
-	if release(); err != nil && s.ctx.Err() == nil {
-		s.options.Peer.Logger.Warn("an earlier title cannot be served", "title", name, "error", err)
+	if s.KeepServing(p, release) {
+		return true, nil
 	}
+	return false, p.Close(ctx)
 }
 
 // findLatestChange returns the latest modification time of the entries of directory.
