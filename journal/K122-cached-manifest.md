@@ -37,3 +37,7 @@ whole audience to the origin. `web/test/differential.js` forbids that header, an
 
 The test "a title that is published again before Play ..." timed out in some runs, with and without this change. Its second uploader buffered only 4 s ahead, as a viewer
 does that waits for peers. Both uploaders now fill their buffer with `originOnly`, and then switch peers on. The assertions are unchanged.
+
+**Only one search.** A tester (a model) let the CDN's copy of the earlier manifest expire 1 s after the first segment. The page's only search had got that copy, so hls.js and video.js failed every later request.
+A mismatch now repeats a search that has found nothing, after at least 0.5 s. The cost is up to two requests a second for the manifest from a page whose segments do not match, and 57 bytes of the download.
+The test "it is found although the CDN answers the first search with the earlier manifest" timed out without the change, and the tester's script passes.

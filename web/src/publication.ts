@@ -3,6 +3,9 @@ import type { Bytes } from "./crypto.js";
 import { OriginError } from "./errors.js";
 import { type Chunk, Manifest } from "./manifest.js";
 
+/** The least time between two searches that find no later publication. */
+const SEARCH_INTERVAL_MS = 500;
+
 /** Chooses the title's manifest. A cache may hold that of an earlier publication, which a later one then replaces. */
 export class Publication {
   /** Whether a segment has been looked up in the manifest. */
@@ -15,7 +18,7 @@ export class Publication {
   #loading: Promise<Manifest> | undefined;
   /** Whether the browser's cache may hold a manifest of an earlier publication. */
   #isStale = false;
-  /** The one search for a later publication after the first segment. It never rejects. */
+  /** The latest search for a later publication after the first segment. It never rejects. */
   #replacing: Promise<unknown> | undefined;
   /** The chunks of the playlists, init sections and indexes by which the player reads the title's segments. */
   readonly #requiredChunks = new Set<Chunk>();
@@ -51,7 +54,14 @@ export class Publication {
    */
   async refreshManifest(): Promise<void> {
     if (!this.hasSegment) [this.#loading, this.#isStale] = [undefined, true];
-    else await (this.#replacing ??= this.#openManifest(true).catch(() => (this.#replacing = undefined)));
+    else await (this.#replacing ??= this.#searchManifest().catch(() => (this.#replacing = undefined)));
+  }
+
+  /** The CDN may still have the earlier manifest, so a later mismatch repeats a search that has found nothing. */
+  async #searchManifest(): Promise<void> {
+    const current = this.#manifest;
+    if ((await this.#openManifest(true)) === current)
+      setTimeout(() => (this.#replacing = undefined), SEARCH_INTERVAL_MS);
   }
 
   /** Reads a manifest, makes it the current one if that is possible, and returns the current one. */

@@ -124,6 +124,21 @@ describe("a later publication", { skip: findSkipReason("chrome"), concurrency: 3
     });
   }
 
+  test("it is found although the CDN answers the first search with the earlier manifest", async (t) => {
+    const viewer = await createViewer(t, { title: "expiring", options: { swarm: undefined } });
+    await publishTitle(site.cluster, "expiring", { form: "short" });
+    const body = await readFile(join(viewer.cdn.directory, "/expiring/chunkpay.manifest"));
+    await publishTitle(site.cluster, "expiring", { form: "short", edits: await markSegment("short", 1) });
+    let manifestCount = 0;
+    viewer.cdn.intercept = ({ path }) =>
+      path.endsWith(".manifest") && ++manifestCount <= 2
+        ? { body, headers: { "Cache-Control": "no-store", ...EARLIER_DATE } }
+        : { headers: LATER_DATE };
+    await viewer.open(browser);
+    await viewer.waitUntil("it gets the later bytes", (state) => state.forgedAppendCount, 30_000);
+    assert.equal(manifestCount, 3);
+  });
+
   test("a mismatch is reported although the player gives up during the search for one", async (t) => {
     await publishTitle(site.cluster, "abandoned", { form: "short" });
     const viewer = await createViewer(t, { title: "abandoned", options: { swarm: undefined }, bufferSeconds: 2 });
