@@ -103,3 +103,25 @@ func TestRunningClientReportsALossAfterARestore(t *testing.T) {
 		testutil.RequireEqual(t, "TokensLost", uploader.Stats().TokensLost, 5)
 	})
 }
+
+// The refusal of 5 tokens arrives after the reply to a later redemption, whose credit its earnings lack.
+func TestOvertakenReplyDoesNotLowerTheEarnings(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		downloader, uploader := f.startClient("downloader"), f.startClient("uploader")
+		credited, refused := f.startPair(downloader, uploader), f.startPair(downloader, uploader)
+		credited.transferChunks(20)
+		testutil.RequireNoError(t, uploader.Flush(t.Context()))
+		refused.transferChunks(5)
+		f.Update(func() { f.ReplyDelay, f.RefuseRedemption = time.Second, func() Code { return protocol.CodeChainLost } })
+		go func() { _ = uploader.Flush(t.Context()) }()
+		advanceTime(100 * time.Millisecond)
+		f.Update(func() { f.ReplyDelay, f.RefuseRedemption = 0, nil })
+		credited.transferChunks(3)
+		go func() { _ = uploader.Flush(t.Context()) }()
+		advanceTime(100 * time.Millisecond)
+		testutil.RequireEqual(t, "UnredeemedTokens between the replies", uploader.Stats().UnredeemedTokens, 5)
+		advanceTime(time.Minute)
+		testutil.RequireEqual(t, "TokensUnknown", uploader.Stats().TokensUnknown, 0)
+		testutil.RequireEqual(t, "TokensLost", uploader.Stats().TokensLost, 5)
+	})
+}

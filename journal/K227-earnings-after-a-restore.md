@@ -20,3 +20,4 @@ tell them apart. That needs the generation of the payee's shard in the reply and
 
 **Tests.** `TestWalletReportsTheOutcomeOfARestore` fails in both forms without the fix. `TestOutcomeOfTokensAfterARestore` and `TestEarningsThatARestoreTookBackHideNoLaterCredit` cover the arithmetic.
 `TestCreditedTokensAreNotLostAfterAnUnseenRestore` is an expected failure.
+`TestOvertakenReplyDoesNotLowerTheEarnings` delivers two replies in reverse order, and fails if the client does not keep the higher `Balance.Earned`.
