@@ -201,7 +201,8 @@ func (s *Source) sendRange(request *http.Request, path string, offset int64, siz
 		response, err = s.Do(request)
 	}
 	// A player has its own policy for status 500 on its files, but does not know those of the manifest.
-	isManifestFile := path == manifest.RootPath || strings.HasPrefix(path, manifest.PageDirectory+"/")
+	// The path of a seeder starts with the title's name.
+	isManifestFile := strings.HasSuffix("/"+path, "/"+manifest.RootPath) || strings.Contains("/"+path, "/"+manifest.PageDirectory+"/")
 	if err == nil && isManifestFile && response.StatusCode == http.StatusInternalServerError {
 		response.Body.Close()
 		return nil, s.RecordOutage(request.URL, response)

@@ -147,7 +147,7 @@ func (s *Seeder) selectPremieres(ctx context.Context, state *premiereState) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	premieres, err := s.config.ListPremieres(ctx)
-	if isOutage(err) {
+	if err != nil {
 		state.readRetryDelay = min(max(2*state.readRetryDelay, minRequestInterval), premiereInterval)
 	} else {
 		state.readRetryDelay = 0

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io/fs"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -75,7 +76,7 @@ func TestSeederFollowsAChangedPremiere(t *testing.T) {
 }
 
 func TestStoredTitleSurvivesAnOutageAtTheStart(t *testing.T) {
-	for _, startErr := range []error{manifest.ErrUnavailable, context.DeadlineExceeded, manifest.ErrSignature} {
+	for _, startErr := range []error{manifest.ErrUnavailable, context.DeadlineExceeded, manifest.ErrForbidden, manifest.CheckHTTPStatus(500), errors.New("not a manifest"), fs.ErrNotExist, manifest.ErrSignature} {
 		synctest.Test(t, func(t *testing.T) {
 			const outageDuration = time.Hour
 			origin, premiere, startedAt := newCountingOrigin(), newPremiere(), time.Now()
@@ -102,7 +103,7 @@ func TestStoredTitleSurvivesAnOutageAtTheStart(t *testing.T) {
 			}))
 			defer seeder.Abort()
 			time.Sleep(time.Until(premiere.ReleaseAt))
-			isDropped := errors.Is(startErr, manifest.ErrSignature)
+			isDropped := errors.Is(startErr, manifest.ErrSignature) || errors.Is(startErr, fs.ErrNotExist)
 			testutil.RequireEqual(t, "deletion after "+startErr.Error(), clearCount.Load() > 0, isDropped)
 			testutil.RequireEqual(t, "absence after "+startErr.Error(), seeder.Statistics().CacheBytes == 0, isDropped)
 		})
@@ -110,24 +111,26 @@ func TestStoredTitleSurvivesAnOutageAtTheStart(t *testing.T) {
 }
 
 func TestListOfPremieresIsReadSoonAfterAnOutage(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		origin, premiere, startedAt := newCountingOrigin(), newPremiere(), time.Now()
-		premiere.ReleaseAt = startedAt.Add(5 * time.Minute)
-		seeder := testutil.Must(New(Config{
-			Uplink: new(peer.Uplink), Settings: consent,
-			ListPremieres: func(context.Context) ([]Premiere, error) {
-				if time.Since(startedAt) < 3*time.Second {
-					return nil, manifest.ErrUnavailable
-				}
-				return []Premiere{premiere}, nil
-			},
-			StartPeer: func(ctx context.Context, _ int, _ string, config peer.Config) (*peer.Peer, error) {
-				config.Title = origin.openTitle(ctx)
-				return peer.New(config)
-			},
-		}))
-		defer seeder.Abort()
-		time.Sleep(time.Until(premiere.ReleaseAt))
-		testutil.RequireEqual(t, "fetched chunks", origin.chunkCount.Load(), 40)
-	})
+	for _, readErr := range []error{manifest.ErrUnavailable, manifest.CheckHTTPStatus(500)} {
+		synctest.Test(t, func(t *testing.T) {
+			origin, premiere, startedAt := newCountingOrigin(), newPremiere(), time.Now()
+			premiere.ReleaseAt = startedAt.Add(5 * time.Minute)
+			seeder := testutil.Must(New(Config{
+				Uplink: new(peer.Uplink), Settings: consent,
+				ListPremieres: func(context.Context) ([]Premiere, error) {
+					if time.Since(startedAt) < 3*time.Second {
+						return nil, readErr
+					}
+					return []Premiere{premiere}, nil
+				},
+				StartPeer: func(ctx context.Context, _ int, _ string, config peer.Config) (*peer.Peer, error) {
+					config.Title = origin.openTitle(ctx)
+					return peer.New(config)
+				},
+			}))
+			defer seeder.Abort()
+			time.Sleep(time.Until(premiere.ReleaseAt))
+			testutil.RequireEqual(t, "fetched chunks", origin.chunkCount.Load(), 40)
+		})
+	}
 }

@@ -3,6 +3,7 @@ package seed
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -16,8 +17,10 @@ type storedTitles struct {
 	retryDelay time.Duration
 }
 
-func isOutage(err error) bool {
-	return errors.Is(err, manifest.ErrUnavailable) || errors.Is(err, context.DeadlineExceeded)
+// isWithdrawn reports whether err shows that a title is deleted or no longer trusted.
+// Any other error, such as status 500 or the page of a captive portal, may be temporary.
+func isWithdrawn(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, manifest.ErrSignature)
 }
 
 // resumeStoredTitles serves the titles that an earlier process has left, and reports whether it has started one.
@@ -46,7 +49,7 @@ func (s *Seeder) resumeStoredTitles(ctx context.Context, stored *storedTitles) (
 		case err == nil:
 			h.peer.StopPlayback()
 			hasResumed = true
-		case isOutage(err) || ctx.Err() != nil:
+		case !isWithdrawn(err) || ctx.Err() != nil:
 			stored.bySlot[slot] = title
 		default:
 			s.clearSlot(slot)

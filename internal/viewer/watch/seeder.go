@@ -16,6 +16,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/manifest/httpsource"
@@ -183,7 +184,8 @@ func (s *Seeder) TakeCache(name, cacheDirectory string) {
 func (s *Seeder) serveCache(ctx context.Context, name, cacheDirectory, walletPath string, release func()) {
 	attempt := func(ctx context.Context) (isFinal bool) {
 		isServed, err := s.startEarlierTitle(ctx, name, cacheDirectory, walletPath, release)
-		if errors.Is(err, manifest.ErrUnavailable) || errors.Is(err, context.DeadlineExceeded) {
+		// A captive portal answers with status 403, or with a page that is not a manifest.
+		if errors.Is(err, manifest.ErrUnavailable) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, manifest.ErrForbidden) || errors.Is(err, codec.ErrInvalid) {
 			return false
 		}
 		if !isServed {

@@ -30,13 +30,17 @@ func TestEarlierTitleIsServedAfterAnOutage(t *testing.T) {
 			viewer, baseURL := fixture.startViewer(t)
 			requireBody(t, baseURL+"/0.ts")
 			testutil.RequireNoError(t, viewer.Close(t.Context()))
+			statuses := []int{http.StatusServiceUnavailable, http.StatusInternalServerError}
+			if name == "TakeCache" {
+				statuses = []int{http.StatusForbidden, http.StatusOK} // The empty body is not a manifest.
+			}
 			var requestCount atomic.Int64
 			content.setIntercept(func(writer http.ResponseWriter, _ *http.Request) bool {
-				isFault := requestCount.Add(1) <= 2
-				if isFault {
-					writer.WriteHeader(http.StatusServiceUnavailable)
+				index := int(requestCount.Add(1) - 1)
+				if index < len(statuses) {
+					writer.WriteHeader(statuses[index])
 				}
-				return isFault
+				return index < len(statuses)
 			})
 			clientConfig := newWalletFixture(t).buildConfig("seeder")
 			seeder := testutil.Must(watch.StartSeeder(watch.SeederOptions{
