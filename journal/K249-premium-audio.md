@@ -12,3 +12,6 @@ A tester, which is a model, found it in Chromium. 0.4.0 has it too. **It is fixe
 since a ladder that lists each video with both audio groups would then lose its free variants too, as in [K248](K248-premium-below-free.md).
 
 **Tests.** `web/test/premium-layouts.test.js`, and "expected failure, K249" in `web/test/renditions.test.js`.
+
+That test timed out on a quiet host. The limit had been lifted, but dash.js takes no sample of the throughput from a response with one progress event, and the test's segments had 8 kB.
+They now have 40 kB and cross a link of 1.5 Mbit/s. The assertions are unchanged.

@@ -7,7 +7,7 @@ import { Site } from "./site/site.js";
 import { HEIGHTS, publishTitle } from "./site/titles.js";
 
 const COMMAND = `-loglevel error -f lavfi -i color=size=96x54:rate=12:duration=100 -f lavfi -i anoisesrc=d=100
-  -map 0 -map 1 -map 1 -c:v libx264 -preset ultrafast -pix_fmt yuv420p -g 24 -sc_threshold 0 -c:a aac -b:a:0 32k -b:a:1 96k
+  -map 0 -map 1 -map 1 -c:v libx264 -preset ultrafast -pix_fmt yuv420p -g 24 -sc_threshold 0 -c:a aac -b:a:0 160k -b:a:1 240k
   -f dash -seg_duration 2 -adaptation_sets`.split(/\s+/);
 
 describe("a premium layout", { skip: findSkipReason("chrome"), concurrency: 2 }, () => {
@@ -23,12 +23,14 @@ describe("a premium layout", { skip: findSkipReason("chrome"), concurrency: 2 },
   });
 
   test("dash.js selects premium audio only with an entitlement", async () => {
-    const directory = await makeOnce("two-audio-rates", (cwd) =>
+    const directory = await makeOnce("two-high-audio-rates", (cwd) =>
       runProgram("ffmpeg", [...COMMAND, "id=0,streams=v id=1,streams=a", "main.mpd"], { cwd }),
     );
     await site.cluster.publish(directory, "audio", "--premium", "main.mpd#2");
     const dashConfig = { streaming: { abr: { initialBitrate: { audio: 1000 } } } };
     const viewer = await site.createViewer({ title: "audio", player: "dash", bufferSeconds: 6, dashConfig });
+    // dash.js measures no throughput from a response that arrives at once, and then never raises the quality.
+    viewer.cdn.bitsPerSecond = 1_500_000;
     const listPremiumRequests = () => viewer.cdn.requests.filter(({ path }) => path.includes("chunk-stream2"));
     await (await viewer.open(browser)).waitForPosition(3);
     assert.deepEqual([listPremiumRequests(), viewer.state.errors], [[], []]);
