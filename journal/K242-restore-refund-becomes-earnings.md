@@ -15,3 +15,6 @@ a refund of cash into earnings. The restore now tracks such a payer's income in 
 Another tester (a model) had two chains of one payer refunded. The first refund lowered the use from which the second was measured, so the second became a deposit. The refunds now go from the latest to the earliest.
 
 **Tests.** `TestRefundOfARestoreReturnsToTheDepositsOrEarningsThatPaid`, and `TestRefundsOfTwoChainsReturnToTheEarningsThatPaid`, which failed before that change. Both testers' scripts pass.
+
+**What remains.** A third tester (a model) had a later chain, funded by earnings, open at the restore. Its tokens are not yet known, so the refund becomes a deposit, and the chain then uses earnings.
+No fix has been tried. The refund would have to enter the timeline before that chain. `TestRefundOfARestoreTurnsNoEarningsOfAnOpenChainIntoDeposits` is expected to fail.

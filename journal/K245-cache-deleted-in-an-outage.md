@@ -20,3 +20,5 @@ the cache and repeat the attempt in the background, after 1 s, doubling to 30 s.
 Earlier titles also outlast those three faults. The rule that status 500 for a manifest is an outage had missed a seeder's paths, which start with the title's name. The cost is that a title that is refused for good,
 as a deleted one is by a store that answers 403, keeps its files and is requested every 30 s, until another title takes its slot or, for an earlier title, the seeder closes. The three tests have these errors too.
 The tester's script passes with each of the three faults.
+
+**What remains.** A tester (a model) showed that an earlier title is given up after status 400, since only a list of errors is repeated. Its cache stays. No fix has been tried. The case "status 400" of `TestEarlierTitleIsServedAfterAnOutage` is expected to fail.

@@ -13,5 +13,5 @@ since a ladder that lists each video with both audio groups would then lose its 
 
 **Tests.** `web/test/premium-layouts.test.js`, and "expected failure, K249" in `web/test/renditions.test.js`.
 
-That test timed out on a quiet host. The limit had been lifted, but dash.js takes no sample of the throughput from a response with one progress event, and the test's segments had 8 kB.
-They now have 40 kB and cross a link of 1.5 Mbit/s. The assertions are unchanged.
+That test timed out on a quiet host. The limit had been lifted, but dash.js takes no sample of the throughput from a response with one progress event and no `Timing-Allow-Origin`, and the test's segments had 8 kB.
+They now have 40 kB and cross a link of 1.5 Mbit/s. The assertions are unchanged, and a reviewer (a model) judged the test as strict.

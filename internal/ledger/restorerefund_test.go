@@ -85,3 +85,33 @@ func TestRefundOfARestoreFindsItsUseBehindOtherRecords(t *testing.T) {
 	a.applyOperation(second)
 	expectEqual(t, "balance after a top-up", a.getBalance(payer), protocol.Balance{})
 }
+
+func TestRefundOfARestoreTurnsNoEarningsOfAnOpenChainIntoDeposits(t *testing.T) {
+	for _, isOpen := range []bool{false, true} {
+		var second payword.Terms
+		// The second chain takes the other 60 of the deposit, and 40 of the earnings.
+		a, _ := refundInRestore(t, payword.Cash, nil, func(a *oracleAccount) {
+			// The other account is on the payer's shard, which the restore has not rolled back.
+			other := makeAccountID(20)
+			for number := 21; a.findShard(other) != a.findShard(payer); number++ {
+				other = makeAccountID(number)
+			}
+			a.fundAccount(other, payword.Cash, 1e6)
+			a.tariff.Price = 900
+			a.redeemChain(a.startDevice(other).openChain(payer, 1), 1, true)
+			a.tariff.Price = 100
+			if second = a.openChain(other, 1); !isOpen {
+				a.closeChain(second, 1)
+			}
+		})
+		if isOpen {
+			a.closeChain(second, 1)
+		}
+		a.adjustDeposits(payword.Cash, -100)
+		if err := compareTotal(a, 900); isOpen {
+			testutil.ExpectBug(t, "K242", err)
+		} else {
+			testutil.RequireNoError(t, err)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package watch_test
 
 import (
+	"errors"
 	"log/slog"
 	"net/http"
 	"path/filepath"
@@ -18,6 +19,7 @@ import (
 func TestEarlierTitleIsServedAfterAnOutage(t *testing.T) {
 	for name, serveTitle := range map[string]func(seeder *watch.Seeder, cacheRoot string){
 		"ServeCachedTitles": func(seeder *watch.Seeder, cacheRoot string) { seeder.ServeCachedTitles(t.Context(), cacheRoot) },
+		"status 400":        func(seeder *watch.Seeder, cacheRoot string) { seeder.ServeCachedTitles(t.Context(), cacheRoot) },
 		"TakeCache": func(seeder *watch.Seeder, cacheRoot string) {
 			seeder.TakeCache("title", filepath.Join(cacheRoot, "title"))
 		},
@@ -31,8 +33,11 @@ func TestEarlierTitleIsServedAfterAnOutage(t *testing.T) {
 			requireBody(t, baseURL+"/0.ts")
 			testutil.RequireNoError(t, viewer.Close(t.Context()))
 			statuses := []int{http.StatusServiceUnavailable, http.StatusInternalServerError}
-			if name == "TakeCache" {
+			switch name {
+			case "TakeCache":
 				statuses = []int{http.StatusForbidden, http.StatusOK} // The empty body is not a manifest.
+			case "status 400":
+				statuses = []int{http.StatusBadRequest}
 			}
 			var requestCount atomic.Int64
 			content.setIntercept(func(writer http.ResponseWriter, _ *http.Request) bool {
@@ -50,6 +55,15 @@ func TestEarlierTitleIsServedAfterAnOutage(t *testing.T) {
 			}))
 			defer func() { _ = seeder.Close(t.Context()) }()
 			serveTitle(seeder, cacheRoot)
+			if name == "status 400" {
+				// The first repeat would follow after a second.
+				var violation error
+				if time.Sleep(3 * time.Second); requestCount.Load() == 1 {
+					violation = errors.New("the seeder has not repeated its request")
+				}
+				testutil.ExpectBug(t, "K245", violation)
+				return
+			}
 			testutil.WaitUntil(t, 30*time.Second, "the title is served", func() bool { return seeder.Statistics().CacheBytes > 0 })
 		})
 	}
