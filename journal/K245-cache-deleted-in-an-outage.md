@@ -21,4 +21,5 @@ Earlier titles also outlast those three faults. The rule that status 500 for a m
 as a deleted one is by a store that answers 403, keeps its files and is requested every 30 s, until another title takes its slot or, for an earlier title, the seeder closes. The three tests have these errors too.
 The tester's script passes with each of the three faults.
 
-**What remains.** A tester (a model) showed that an earlier title is given up after status 400, since only a list of errors is repeated. Its cache stays. No fix has been tried. The case "status 400" of `TestEarlierTitleIsServedAfterAnOutage` is expected to fail.
+**Status 400.** A tester (a model) showed that an earlier title was given up after status 400, since only a list of errors was repeated. Earlier titles now use the rule of stored ones: every failed load of the manifest is repeated,
+unless it shows that the title is withdrawn. An error of the cache or the wallet still ends the attempt. The case "status 400" of `TestEarlierTitleIsServedAfterAnOutage` failed without the fix.

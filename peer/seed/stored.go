@@ -17,9 +17,9 @@ type storedTitles struct {
 	retryDelay time.Duration
 }
 
-// isWithdrawn reports whether err shows that a title is deleted or no longer trusted.
+// IsWithdrawn reports whether err shows that a title is deleted or no longer trusted.
 // Any other error, such as status 500 or the page of a captive portal, may be temporary.
-func isWithdrawn(err error) bool {
+func IsWithdrawn(err error) bool {
 	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, manifest.ErrSignature)
 }
 
@@ -49,7 +49,7 @@ func (s *Seeder) resumeStoredTitles(ctx context.Context, stored *storedTitles) (
 		case err == nil:
 			h.peer.StopPlayback()
 			hasResumed = true
-		case !isWithdrawn(err) || ctx.Err() != nil:
+		case !IsWithdrawn(err) || ctx.Err() != nil:
 			stored.bySlot[slot] = title
 		default:
 			s.clearSlot(slot)

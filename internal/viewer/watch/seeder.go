@@ -16,7 +16,6 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/manifest/httpsource"
@@ -30,6 +29,9 @@ const maxSlotCount = 3 * seed.MaxTitles
 
 // During an outage, the delay between two attempts to serve an earlier title doubles within these bounds.
 const minOutageDelay, maxOutageDelay = time.Second, 30 * time.Second
+
+// errManifestLoad distinguishes the origin's errors from those of the cache and the wallet.
+var errManifestLoad = errors.New("load the manifest")
 
 // SeederOptions configures a Seeder.
 type SeederOptions struct {
@@ -134,7 +136,7 @@ func (s *Seeder) startSlot(ctx context.Context, slot int, name string, config pe
 
 func (s *Seeder) startPeer(ctx context.Context, name, cacheDirectory, walletPath string, config peer.Config) (_ *peer.Peer, err error) {
 	if config.Title, err = manifest.Open(ctx, titleSource{s.origin, name}, name, s.options.PublisherKeys); err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", errManifestLoad, err)
 	}
 	if config.Store, err = diskstore.Open(cacheDirectory, config.Title.ID()); err != nil {
 		return nil, fmt.Errorf("open the cache: %w", err)
@@ -180,12 +182,11 @@ func (s *Seeder) TakeCache(name, cacheDirectory string) {
 }
 
 // serveCache serves a cache as an earlier title, and calls release once it no longer does.
-// During an outage of the origin, it keeps the cache and repeats the attempt in the background.
+// While the manifest cannot be loaded, and the title is not withdrawn, it keeps the cache and repeats the attempt in the background.
 func (s *Seeder) serveCache(ctx context.Context, name, cacheDirectory, walletPath string, release func()) {
 	attempt := func(ctx context.Context) (isFinal bool) {
 		isServed, err := s.startEarlierTitle(ctx, name, cacheDirectory, walletPath, release)
-		// A captive portal answers with status 403, or with a page that is not a manifest.
-		if errors.Is(err, manifest.ErrUnavailable) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, manifest.ErrForbidden) || errors.Is(err, codec.ErrInvalid) {
+		if errors.Is(err, errManifestLoad) && !seed.IsWithdrawn(err) {
 			return false
 		}
 		if !isServed {

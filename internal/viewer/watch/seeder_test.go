@@ -1,7 +1,6 @@
 package watch_test
 
 import (
-	"errors"
 	"log/slog"
 	"net/http"
 	"path/filepath"
@@ -55,15 +54,6 @@ func TestEarlierTitleIsServedAfterAnOutage(t *testing.T) {
 			}))
 			defer func() { _ = seeder.Close(t.Context()) }()
 			serveTitle(seeder, cacheRoot)
-			if name == "status 400" {
-				// The first repeat would follow after a second.
-				var violation error
-				if time.Sleep(3 * time.Second); requestCount.Load() == 1 {
-					violation = errors.New("the seeder has not repeated its request")
-				}
-				testutil.ExpectBug(t, "K245", violation)
-				return
-			}
 			testutil.WaitUntil(t, 30*time.Second, "the title is served", func() bool { return seeder.Statistics().CacheBytes > 0 })
 		})
 	}
