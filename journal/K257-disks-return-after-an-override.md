@@ -3,12 +3,40 @@
 **Found by** a tester, which is a model, from the code. It showed with real processes: two brokers of three were killed, and the third was overridden and then paused. The two started again on their disks, and acknowledged a deposit.
 When the third resumed, they were rebuilt from it, and the balance was 0. Without the pause, nothing was lost.
 
-**Cause.** Only the overridden broker knows the new epoch. The others are a majority of the old one, until they hear from it.
+## Cause
 
-**Why it is open.** No broker can prevent it for every caller. Compare two runs in which the two brokers restart while the third is silent. In the first nobody has overridden, and the promise that a majority serves
-requires the deposit to be acknowledged. In the second the override took place while they were down. Their disks and all their messages are the same in both, so they act the same. [K70](K70-disk-from-before-a-restore.md) has that limit for a restore.
+Only the overridden broker knew the new epoch. The others are a majority of the old one, until they hear from it.
 
-A caller that knows of the override could be refused, as it is after a restore. That was not attempted: `chunkpay.toml` records one generation for the cluster, and not the shards that have started it, so each request would need the generation of its shard.
-The manual has those brokers started only with empty disks.
+## Fix
 
-**Test.** `TestDisksThatAnOverrideGaveUpAcknowledgeNoDeposit`, with real processes, is expected to fail.
+`broker override` records each shard's new generation in the table `[override]`, once that shard's override has succeeded. `override_generation` cannot serve for this: it is one number for the cluster, and is written before the request.
+A leader sends the generation of each claim to the routers, and a claim below the recorded one counts for nobody who knows of the override:
+
+- A broker with the new file does not serve such a shard, and `status` says why.
+- A gateway reads the table again each second, and ignores the claim.
+- The admin client sends the table in the header `Chunkpay-Override`, and an admin token has it as a claim. The broker's router ignores such claims for as long as the request runs.
+  One check at the start of the request would not do, because the disks can elect their leader while the request waits.
+
+The table names the restore under which it was written, and is ignored under another. An override within a restore that is later abandoned would otherwise stop the earlier disks.
+
+| Option | Verdict |
+| --- | --- |
+| A new identity of the cluster, as after a restore | An override concerns single shards, and their brokers keep running |
+| A broker stops the shard for good once a caller has named the override | One header from a support token, or one outdated file, could stop the ledger |
+| A gateway remembers the highest generation that it has seen | It cannot tell these disks from those of an abandoned restore, which it must follow |
+
+**Cost.** Two bytes for each shard in a leadership packet, and one more table that release 0.4 refuses. An operator who loses the overridden disk too, and returns to the earlier ones, must delete the table and issue new tokens. The refusals say so.
+
+## What no fix can reach
+
+A caller with an earlier token or file is still served by hosts with the earlier file. Compare two runs in which the two brokers restart while the third is silent. In the first nobody has overridden, and the promise that a majority serves
+requires the deposit to be acknowledged. In the second the override took place while they were down. Their disks, their files and all their messages are the same in both, so they act the same. [K70](K70-disk-from-before-a-restore.md) has that limit for a restore.
+
+A leader of release 0.4 reports no generation, and cannot be changed. Routers accept it, because it may as well be a rebuilt replica during an upgrade.
+Overrides that were made through the API, or whose reply the command did not receive, are not in the table.
+
+## Tests
+
+With real processes, `TestDisksThatAnOverrideGaveUpAcknowledgeNoDeposit` has hosts with the new file, and the return to those disks. `TestDisksThatAnOverrideGaveUpServeNoCallerThatKnowsIt` has a client's file, a token and a running gateway.
+Both fail without the fix. `TestLaterClaimOfAGivenUpDiskGetsNoRequest`, `TestRequiredGenerationsHoldUntilTheirRelease` and `TestOverridesCountOnlyUnderTheRestoreOfTheBroker` cover the parts.
+`TestDisksThatAnOverrideGaveUpTakeNoDepositWithAnEarlierToken` is expected to fail.

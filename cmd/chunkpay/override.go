@@ -73,7 +73,7 @@ func newBrokerOverrideCommand() *cobra.Command {
 			request.Shard = shard.Shard
 			result, err := client.OverrideShard(command.Context(), request)
 			if err == nil {
-				err = cluster.RecordOverride(result.Generation)
+				err = cluster.RecordShardOverride(shard.Shard, result.Generation)
 			}
 			if err != nil {
 				command.PrintErrln(strings.Join(lines, "\n"))

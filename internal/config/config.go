@@ -42,6 +42,7 @@ type Cluster struct {
 	OverrideGeneration uint16 `toml:"override_generation,omitzero"`
 
 	Restore     Restore         `toml:"restore,omitempty"`
+	Override    Override        `toml:"override,omitempty"`
 	Payments    Payments        `toml:"payments"`
 	Login       Login           `toml:"login"`
 	Origin      Origin          `toml:"origin"`

@@ -45,14 +45,15 @@ func (c *Cluster) LoadAdminVerifier() (*auth.Verifier, error) {
 	return loadVerifier(c.KeyFiles().ResolvePath(keystore.AdminKeySetName), auth.Rules{Issuer: c.ID, Audience: adminAudience, OtherAudiences: []string{restoredAdminAudience}})
 }
 
-// LoadAdminIssuer returns the issuer of admin tokens. They name c.Restore, so that brokers from before it refuse them.
+// LoadAdminIssuer returns the issuer of admin tokens. They name c.Restore and c.Override, so that disks from before those refuse them.
 func (c *Cluster) LoadAdminIssuer() (*auth.Issuer, error) {
-	if c.Restore == (Restore{}) {
-		return c.loadIssuer(keystore.AdminName, c.ID, adminAudience)
+	audience, restore := adminAudience, ""
+	if c.Restore != (Restore{}) {
+		audience, restore = restoredAdminAudience, c.Restore.String()
 	}
-	issuer, err := c.loadIssuer(keystore.AdminName, c.ID, restoredAdminAudience)
+	issuer, err := c.loadIssuer(keystore.AdminName, c.ID, audience)
 	if err == nil {
-		issuer.Restore = c.Restore.String()
+		issuer.Restore, issuer.Override = restore, c.GetMinGenerations().Format()
 	}
 	return issuer, err
 }

@@ -1,8 +1,6 @@
 package process_test
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,9 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
-	"github.com/novellastream/chunkpay/internal/load/cluster"
 	"github.com/novellastream/chunkpay/payword"
 )
 
@@ -54,31 +50,4 @@ func TestReconcileSinceReportsTheDepositsThatAnAbandonedRestoreBringsBack(t *tes
 		violation = fmt.Errorf("once the retention has deleted the restored entries, the deposit is skipped: %s", output)
 	}
 	testutil.ExpectBug(t, "K256", violation)
-}
-
-func TestDisksThatAnOverrideGaveUpAcknowledgeNoDeposit(t *testing.T) {
-	t.Parallel()
-	h := startOneShard(t)
-	first, second, third := cluster.Broker(1), cluster.Broker(2), cluster.Broker(3)
-	h.requireBalancedAudit()
-	testutil.RequireNoError(t, errors.Join(h.Kill(second), h.Kill(third)))
-	h.overrideShards(first)
-	testutil.RequireNoError(t, errors.Join(h.Pause(first), h.Restart(second), h.Restart(third)))
-	ctx, cancel := context.WithTimeout(h.ctx, time.Minute)
-	defer cancel()
-	client := h.connectToBroker(2)
-	client.RetryTimeout = time.Minute
-	results, err := client.Deposit(ctx, []admin.Deposit{{Account: "alice", Amount: 4242, Class: payword.Cash, Reference: "late"}})
-	isAcknowledged := err == nil && results[0].Err() == nil
-
-	testutil.RequireNoError(t, h.Resume(first))
-	h.waitUntil("broker 2 follows the override", func() bool {
-		status, err := client.GetStatus(h.ctx)
-		return err == nil && status.Serving && status.Shards[0].Generation > 0
-	})
-	var violation error
-	if cash := testutil.Must(h.connectToBroker(1).GetBalances(h.ctx, []string{"alice"}))[0].Cash; isAcknowledged && cash != 4242 {
-		violation = fmt.Errorf("cash is %d after an acknowledged deposit of 4242", cash)
-	}
-	testutil.ExpectBug(t, "K257", violation)
 }

@@ -64,6 +64,8 @@ type Client struct {
 
 	addresses []string
 	restore   config.Restore
+	// override is the value of admin.HeaderOverride, or empty.
+	override string
 	// directory has the configuration file.
 	directory string
 	getToken  func() (string, error)
@@ -96,6 +98,7 @@ func New(cluster *config.Cluster, token string) (*Client, error) {
 			DisableKeepAlives: true,
 		},
 	}}
+	client.override = cluster.GetMinGenerations().Format()
 	for _, broker := range cluster.Brokers {
 		client.addresses = append(client.addresses, broker.AdminAddress)
 	}

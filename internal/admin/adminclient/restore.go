@@ -11,6 +11,9 @@ import (
 // sendRequest is httpClient.Do, but takes no answer from a broker that has missed the restore of the configuration.
 // Such a broker refuses the request because of its header, unless its release is from before 0.5.0.
 func (c *Client) sendRequest(httpClient *http.Client, request *http.Request) (*http.Response, error) {
+	if c.override != "" {
+		request.Header.Set(admin.HeaderOverride, c.override)
+	}
 	if c.restore == (config.Restore{}) {
 		return httpClient.Do(request)
 	}

@@ -66,6 +66,7 @@ type Backend interface {
 // Router is the part of router.Router that a Server uses.
 type Router interface {
 	CallAll(ctx context.Context, requests []router.Request) []protocol.RawMessage
+	RequireGenerations(generations config.ShardGenerations) (release func(), err error)
 }
 
 // Options configures a Server.
@@ -237,6 +238,11 @@ func (s *Server) serveRoute(next route, request *http.Request) (any, *protocol.E
 		defer func() { <-s.slots }()
 	case <-request.Context().Done():
 		return nil, protocol.NewError(protocol.CodeOverloaded)
+	}
+	release, failure := s.excludeGivenUpLeaders(request, claims)
+	defer release()
+	if failure != nil {
+		return nil, failure
 	}
 	log := writeLog{actor: claims.Subject, output: s.options.LogOutput, logger: s.options.Logger.With("actor", claims.Subject, "operation", request.Method+" "+request.URL.Path)}
 	// The leader of each shard verifies the token again.

@@ -19,6 +19,7 @@ import (
 // slowLedger is a Router whose ledger applies one operation in each operationTime, in order of
 // arrival. It echoes each message, and also spends time on those whose reply has timed out.
 type slowLedger struct {
+	Router
 	Backend
 	mutex         sync.Mutex
 	operationTime time.Duration

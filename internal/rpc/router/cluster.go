@@ -19,7 +19,7 @@ func Connect(cluster *config.Cluster, network *mtls.Network, options Options) *R
 	// brokerIDs maps each address to the ID that its certificate must name.
 	var brokerIDs sync.Map
 	options.ShardCount, options.Addresses = cluster.ShardCount, nil
-	options.Window = cluster.Broker.BatchWindow
+	options.Window, options.minGenerations = cluster.Broker.BatchWindow, cluster.GetMinGenerations()
 	for _, broker := range cluster.Brokers {
 		brokerIDs.Store(broker.Address, broker.ID)
 		options.Addresses = append(options.Addresses, broker.Address)
@@ -59,7 +59,9 @@ func Connect(cluster *config.Cluster, network *mtls.Network, options Options) *R
 			return answer.Result
 		}
 		options.followRestore = func(r *Router) {
-			if loaded := current.Peek(); loaded.Restore != listedRestore {
+			loaded := current.Peek()
+			r.followMinGenerations(loaded.GetMinGenerations())
+			if loaded.Restore != listedRestore {
 				// A restore may have moved every broker, and then none of the known ones can tell the new addresses.
 				var brokers []wire.BrokerAddress
 				for _, node := range loaded.Brokers {

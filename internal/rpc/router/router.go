@@ -78,6 +78,8 @@ type Options struct {
 	readOverrideGeneration func(ctx context.Context, address string) uint16
 	// followRestore, if set, is called before each choice of the metadata.
 	followRestore func(*Router)
+	// minGenerations is the first value of Router.minGenerations.
+	minGenerations config.ShardGenerations
 }
 
 // Reply is the answer to the request that was submitted with Tag. Message has
@@ -137,6 +139,9 @@ type Router struct {
 	hasServingGeneration bool
 	// leaderOverrideGeneration is the highest result of Options.readOverrideGeneration.
 	leaderOverrideGeneration uint16
+	// minGenerations is from the node's configuration, and requiredGenerations from the calls of RequireGenerations.
+	minGenerations      config.ShardGenerations
+	requiredGenerations []*config.ShardGenerations
 	// precedence is nil without Options.ShedLoad.
 	precedence *precedenceTable
 	// flushTimes holds the times of the last two calls of FlushWith, the earlier first.
@@ -159,7 +164,7 @@ func New(options Options) *Router {
 	options.MaxQueuedBytes = cmp.Or(options.MaxQueuedBytes, DefaultMaxQueuedBytes)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	r := &Router{
-		options: options, pacer: pacing.NewRouterPacer(options.Window),
+		options: options, pacer: pacing.NewRouterPacer(options.Window), minGenerations: options.minGenerations,
 		sweepSignal: make(chan struct{}, 1), shards: make([]shardState, options.ShardCount),
 	}
 	if options.UsesSlowLane {
@@ -317,7 +322,7 @@ func (r *Router) closeBatchLocked(shard uint16) {
 func (r *Router) findLeaderLocked(shard uint16) *link {
 	var leader *link
 	for _, l := range r.links {
-		if l.claims[shard] != 0 && (leader == nil || l.claims[shard] > leader.claims[shard]) {
+		if l.claims[shard] != 0 && (leader == nil || l.claims[shard] > leader.claims[shard]) && !l.isGivenUpLocked(shard) {
 			leader = l
 		}
 	}

@@ -38,6 +38,8 @@ type fakeBroker struct {
 	executedIDs []uint32
 	// isTrackerPending is true until the broker has offered the tracker that a hello asked for.
 	isTrackerPending bool
+	// generation follows the claim. It is empty for a broker of release 0.4.0.
+	generation []byte
 }
 
 func (f *fakeBroker) update(change func()) {
@@ -76,7 +78,7 @@ func (f *fakeBroker) sendLeadershipLocked() {
 	if f.claiming {
 		serving[0] = map[bool]byte{false: wire.ClaimElected, true: wire.ClaimHandedOver}[f.isHandover]
 	}
-	f.sendLocked(wire.AppendPacket(nil, wire.PacketLeadership, serving))
+	f.sendLocked(wire.AppendPacket(nil, wire.PacketLeadership, append(serving, f.generation...)))
 }
 
 func (f *fakeBroker) dial() (net.Conn, error) {
