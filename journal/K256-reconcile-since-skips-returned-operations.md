@@ -7,10 +7,11 @@ The next run, with the printed end as `--since`, exited with 0, although no run 
 
 **Fix.** Each event has the latest time that the archive reached before it. Once that is at `--since`, every event is compared whatever its own time, and every gap in the history is an error.
 
-**Cost.** A run can report operations that are dated before `--since`. After an entry that is dated in the future, `--since` skips no later entry until the retention has deleted that one.
+That fix knew the order only from entries and snapshots, so the deposit was skipped again once the retention had deleted those of the abandoned restore. The backup now records a step in the shard's catalog at each gap,
+and where an admin operation is dated a whole second before the latest time. A step has that time, and the entry count after which it applies. A step for every entry that is out of order would let the jitter of a clock grow the catalog without bound.
 
-**Left.** The order is known only from entries and snapshots. Once the retention has deleted those of the abandoned restore, the history files give only the times, and the deposit is skipped again.
-To keep the order there needs a new record in the archive, which was not attempted. The manual has `reconcile` run right after such a return.
+**Cost.** A run can report operations that are dated before `--since`. After an entry that is dated in the future, `--since` skips no later entry until the retention has deleted that one. A step is at most an hour
+ahead of the backup's clock, or that would last until the wrong date. A step takes about 70 bytes and is kept for good. The gaps that an earlier release has archived have none.
 
-**Tests.** `TestReconcileSinceReportsTheDepositsThatAnAbandonedRestoreBringsBack`, with real processes, fails without the fix, and ends with the remainder as an expected failure.
-`TestEventOfASlowerClockHasTheLatestEarlierTime` covers the slower clock, which was not tried with real processes.
+**Tests.** `TestReconcileSinceReportsTheDepositsThatAnAbandonedRestoreBringsBack`, with real processes, fails without either part of the fix.
+`TestEventOfASlowerClockHasTheLatestEarlierTime` and `TestLatestEarlierTimeOutlastsTheRetention` cover the slower clock, which was not tried with real processes.

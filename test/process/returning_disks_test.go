@@ -1,7 +1,6 @@
 package process_test
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -45,9 +44,9 @@ func TestReconcileSinceReportsTheDepositsThatAnAbandonedRestoreBringsBack(t *tes
 		testutil.RequireNoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(-2*time.Hour)))
 	}
 	h.requireOutput("backup --retain 1h", true, "Archived")
-	var violation error
-	if output, err := h.runCommand("reconcile --since " + end); err == nil {
-		violation = fmt.Errorf("once the retention has deleted the restored entries, the deposit is skipped: %s", output)
+	if paths := testutil.Must(filepath.Glob(h.Config.ResolvePath("archive/shard-*/timeline-000001/*.snapshot"))); len(paths) > 0 {
+		t.Fatalf("the retention has kept %v of the abandoned restore", paths)
 	}
-	testutil.ExpectBug(t, "K256", violation)
+	requireFinding("reconcile --since "+end, "4242")
+	h.requireOutput("reconcile --since "+laterEnd, true, "no admin operation")
 }

@@ -95,7 +95,7 @@ func (r *Reconciler) CheckArchive(ctx context.Context, stored *archive.Archive, 
 			lastEntryCount = event.EntryCount
 			err = errors.Join(err, checkHistoryGaps(event, since))
 			eventTime := time.UnixMilli(event.TimeMillis).UTC()
-			if !slices.Contains(adminEventKinds, event.Kind) {
+			if !slices.Contains(archive.AdminEventKinds, event.Kind) {
 				return
 			}
 			// An event before since also uses up its row, so that a later repeat is no match.
@@ -137,11 +137,6 @@ func checkHistoryGaps(event *archive.Event, since time.Time) (err error) {
 		}
 	}
 	return err
-}
-
-var adminEventKinds = []ledger.EventKind{
-	ledger.EventDeposited, ledger.EventAdjusted, ledger.EventQualityGranted, ledger.EventChargedBack,
-	ledger.EventDebtIncurred, ledger.EventAllowanceLowered, ledger.EventInvoicePaid, ledger.EventErased,
 }
 
 // discardMatches forgets the matches of shard after entryCount, which an override or a restore has lost, and returns their number.

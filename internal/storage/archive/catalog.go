@@ -24,6 +24,9 @@ type catalog struct {
 	LedgerVersion uint16 `json:"ledger_version,omitempty"`
 	// OpenStartCount is the entry count at which the open segment of the state Indexed starts, or 0 if replicas need not agree on it.
 	OpenStartCount uint64 `json:"open_start_count,omitempty"`
+	// MaxMillis is the latest time of any entry up to the state Indexed, and TimeSteps lists the places where time has stepped back.
+	MaxMillis int64      `json:"max_ms,omitempty"`
+	TimeSteps []timeStep `json:"time_steps,omitempty"`
 	// Fetched is the state up to which the files and notes have been fetched, or nil in a catalog of release 0.3 or 0.4.
 	Fetched *Cursor `json:"fetched,omitempty"`
 	// FileRevisions counts, by name, the writes of each mutableFile. It is replaced, never modified.

@@ -41,6 +41,7 @@ type Event struct {
 	EntryCount uint64 `json:"-"`
 	// MaxEarlierMillis is the latest time that the archive has before the event's entry or gap. It exceeds
 	// TimeMillis where time has stepped back, as in the entries that the disks of before a restore bring back.
+	// Only for AdminEventKinds does it cover the entries that the retention has deleted, in whole seconds.
 	MaxEarlierMillis int64 `json:"-"`
 }
 
@@ -157,6 +158,9 @@ func (r *eventReader) emitEntry() error {
 
 func (r *eventReader) emitEvent(event *Event) {
 	event.MaxEarlierMillis = r.maxMillis
+	if slices.Contains(AdminEventKinds, event.Kind) {
+		event.MaxEarlierMillis = max(r.maxMillis, r.archive.getCatalog().findMaxEarlierMillis(r.cursor, event.EntryCount))
+	}
 	r.observe(event)
 }
 
@@ -223,7 +227,7 @@ func (r *eventReader) emitGap(before, after *ledger.Snapshot) {
 	closed := r.recorder.GetCatalog().Closed
 	startCount := r.after.EntryCount
 	if !r.after.isAfter(r.cursorBeforeGap) {
-		startCount = min(before.Position().EntryCount, countSharedEntries(r.closedBeforeGap, closed), countEntriesBeforeAbandonment(r.closedBeforeGap, append(slices.Clip(closed), open)))
+		startCount = countEntriesBeforeGap(before, r.closedBeforeGap, r.recorder.GetCatalog())
 	}
 	// No segment shows where a rollback diverged, but its entries are later than all that it lost.
 	startMillis := int64(math.MaxInt64)
@@ -256,6 +260,11 @@ func (r *eventReader) emitGap(before, after *ledger.Snapshot) {
 			r.emitItems(r.readRecords(segment), startCount, startMillis)
 		}
 	}
+}
+
+// countEntriesBeforeGap returns the count of entries that the history after a gap shares with the state before, whose closed segments were closedBefore.
+func countEntriesBeforeGap(before *ledger.Snapshot, closedBefore []history.Segment, after history.Catalog) uint64 {
+	return min(before.Position().EntryCount, countSharedEntries(closedBefore, after.Closed), countEntriesBeforeAbandonment(closedBefore, append(slices.Clip(after.Closed), after.Open)))
 }
 
 // countSharedEntries returns the count of entries after which a restore or an

@@ -30,6 +30,9 @@ type indexer struct {
 	segments []catalogSegment
 	// discarded is the next value of the catalog's Discarded.
 	discarded []discardedSegment
+	// maxMillis and timeSteps are the next values of the catalog's MaxMillis and TimeSteps.
+	maxMillis int64
+	timeSteps []timeStep
 	// awaitsNotes and fileErrors hold what is known about single files.
 	awaitsNotes map[history.Segment]bool
 	fileErrors  map[history.Segment]error
@@ -175,7 +178,7 @@ func (s *shardArchive) newIndexer() *indexer {
 	i := &indexer{
 		segments: stored.Segments, discarded: slices.Clip(stored.Discarded), snapshotDistance: minSnapshotDistance, notesVersion: notesVersion{itemCount: -1},
 		awaitsNotes: map[history.Segment]bool{}, fileErrors: map[history.Segment]error{},
-		files: fileChecker{}, damagedPaths: map[string]bool{},
+		files: fileChecker{}, damagedPaths: map[string]bool{}, maxMillis: stored.MaxMillis, timeSteps: slices.Clip(stored.TimeSteps),
 	}
 	for _, segment := range stored.Segments {
 		i.awaitsNotes[segment.Segment] = segment.AwaitsNotes
@@ -194,7 +197,15 @@ func (s *shardArchive) newIndexer() *indexer {
 		i.snapshotDistance = 0
 	}
 	i.storeSpills()
-	i.recorder.SetObserver(func(event *ledger.Event) { i.payments.addEvent(i.cursor, event) })
+	i.raiseMaxMillis(i.recorder.GetCatalog().Open.EndMillis)
+	i.recorder.SetObserver(func(event *ledger.Event) {
+		i.payments.addEvent(i.cursor, event)
+		i.checkEventTime(event)
+	})
+	i.afterEntry = func() error {
+		i.raiseMaxMillis(i.recorder.GetCatalog().Open.EndMillis)
+		return nil
+	}
 	i.recorder.OnClose = func(closed *history.ClosedSegment) {
 		awaitsNotes, err := s.deriveFile(closed)
 		i.awaitsNotes[closed.Segment], i.err = i.awaitsNotes[closed.Segment] || awaitsNotes, errors.Join(i.err, err)
@@ -202,10 +213,13 @@ func (s *shardArchive) newIndexer() *indexer {
 	// The brokers' history usually supersedes the segment that this closes.
 	i.beforeGap = func() {
 		if i.onGap = nil; !i.archive.getCatalog().Indexed.isAfter(i.cursor) {
+			closed := slices.Clone(i.recorder.GetCatalog().Closed)
 			i.recorder.CloseSegment()
 			i.mergeSegments()
 			earlier, timeline := slices.Clone(i.segments), i.cursor.Timeline
-			i.onGap = func(before, _ *ledger.Snapshot) {
+			i.onGap = func(before, after *ledger.Snapshot) {
+				i.addTimeStep(countEntriesBeforeGap(before, closed, i.recorder.GetCatalog()))
+				i.raiseMaxMillis(after.Time().UnixMilli())
 				i.err = errors.Join(i.err, i.keepDiscardedNotes(earlier, timeline, before.Position()))
 			}
 		}
@@ -229,7 +243,7 @@ func (i *indexer) mergeSegments() {
 func (i *indexer) storeCatalog() error {
 	content := *i.archive.getCatalog()
 	content.Segments, content.Fetched = slices.Clone(i.segments), new(content.getFetched())
-	content.Discarded = slices.Clone(i.discarded)
+	content.Discarded, content.MaxMillis, content.TimeSteps = slices.Clone(i.discarded), i.maxMillis, slices.Clone(i.timeSteps)
 	if i.fetched.isAfter(*content.Fetched) {
 		content.Fetched = new(i.fetched)
 	}

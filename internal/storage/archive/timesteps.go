@@ -1,0 +1,58 @@
+package archive
+
+import (
+	"slices"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/ledger"
+)
+
+// maxFutureStep limits a timeStep by the backup's clock. One entry with a wrong date would otherwise
+// count as later than every operation until that date.
+const maxFutureStep = time.Hour
+
+// AdminEventKinds lists the kinds of event that admin operations cause.
+var AdminEventKinds = []ledger.EventKind{
+	ledger.EventDeposited, ledger.EventAdjusted, ledger.EventQualityGranted, ledger.EventChargedBack,
+	ledger.EventDebtIncurred, ledger.EventAllowanceLowered, ledger.EventInvoicePaid, ledger.EventErased,
+}
+
+// timeStep keeps Event.MaxEarlierMillis beyond the retention, since the history files have only each item's own time.
+// It says that the archive had reached MaxMillis before it received, from Cursor on, any entry after AfterCount.
+type timeStep struct {
+	Cursor     Cursor `json:"cursor"`
+	AfterCount uint64 `json:"after_count"`
+	MaxMillis  int64  `json:"max_ms"`
+}
+
+func (i *indexer) raiseMaxMillis(timeMillis int64) {
+	i.maxMillis = max(i.maxMillis, min(timeMillis, time.Now().Add(maxFutureStep).UnixMilli()))
+}
+
+// addTimeStep skips a step that the catalog has already, or that the last one implies.
+func (i *indexer) addTimeStep(afterCount uint64) {
+	if count := len(i.timeSteps); count > 0 && i.timeSteps[count-1].MaxMillis >= i.maxMillis && i.timeSteps[count-1].AfterCount <= afterCount {
+		return
+	}
+	if i.maxMillis > 0 && i.cursor.isAfter(i.archive.getCatalog().Indexed) {
+		i.timeSteps = append(i.timeSteps, timeStep{i.cursor, afterCount, i.maxMillis})
+	}
+}
+
+// checkEventTime compares whole seconds, as `reconcile` prints its end, so that the jitter of a clock rarely adds a step.
+func (i *indexer) checkEventTime(event *ledger.Event) {
+	if event.TimeMillis/1000 < i.maxMillis/1000 && slices.Contains(AdminEventKinds, event.Kind) {
+		i.addTimeStep(i.cursor.EntryCount - 1)
+	}
+}
+
+// findMaxEarlierMillis returns the latest time that the steps up to cursor place before the entry with entryCount, or 0.
+func (c *catalog) findMaxEarlierMillis(cursor Cursor, entryCount uint64) int64 {
+	// Invariant: MaxMillis never falls from one step to the next.
+	for _, step := range slices.Backward(c.TimeSteps) {
+		if !step.Cursor.isAfter(cursor) && step.AfterCount < entryCount {
+			return step.MaxMillis
+		}
+	}
+	return 0
+}
