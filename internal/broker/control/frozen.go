@@ -2,9 +2,11 @@ package control
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/broker/tracker"
+	"github.com/novellastream/chunkpay/internal/replica"
 	"github.com/novellastream/chunkpay/internal/rpc/pacing"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 )
@@ -16,11 +18,31 @@ const (
 	pollsPerRevisionCheck = 10
 )
 
+// newLeadershipCheck returns a tracker.FrozenPublisher.ConfirmLeadership. Each call that returns
+// false starts a read, which succeeds only if a majority still follows this broker.
+func newLeadershipCheck(shardCount int, read func(replica.GroupID, func(error))) func(uint16, time.Time) bool {
+	// confirmedAt holds, for each shard, the start time of its last successful read.
+	confirmedAt := make([]atomic.Pointer[time.Time], shardCount)
+	return func(shard uint16, since time.Time) bool {
+		if last := confirmedAt[shard].Load(); last != nil && !last.Before(since) {
+			return true
+		}
+		startedAt := time.Now()
+		read(replica.GroupID(shard), func(err error) {
+			if err == nil {
+				confirmedAt[shard].Store(&startedAt)
+			}
+		})
+		return false
+	}
+}
+
 // publishFrozenAccounts passes the frozen accounts of the shards that the broker leads to the
 // gateways, until ctx ends.
 func (c *Service) publishFrozenAccounts(ctx context.Context) {
 	type version struct{ servingChanges, revision uint64 }
 	publisher, published := tracker.NewFrozenPublisher(c.Tracker), make([]version, len(c.Shards))
+	publisher.ConfirmLeadership = newLeadershipCheck(len(c.Shards), c.Node.Read)
 	for pollCount := 0; pacing.WaitForAlignedTime(ctx, frozenPollInterval); pollCount++ {
 		for _, s := range c.Shards {
 			previous, servingChanges := published[s.ID], s.GetServingChanges()

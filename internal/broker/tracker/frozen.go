@@ -22,6 +22,10 @@ const frozenRepeatDelay = wire.MaxFormerLeaderLead + 5*time.Second
 // FrozenPublisher passes the frozen accounts of the shards that a broker leads to the
 // gateways of its Service. It is not safe for concurrent use.
 type FrozenPublisher struct {
+	// ConfirmLeadership, unless it is nil, reports whether the broker is known to have led shard
+	// at or after since. The repeat of the shard's pages waits for that. It must not block.
+	ConfirmLeadership func(shard uint16, since time.Time) bool
+
 	service *Service
 	// sentRevisions holds the revision of the last page that each session was sent.
 	sentRevisions map[*Session]uint64
@@ -101,10 +105,11 @@ func (p *FrozenPublisher) WithdrawShard(shard uint16) {
 }
 
 // repeatDuePages gives the pages of each shard in repeatTimes the date of that time and a new revision, once.
-// With the current date, a leader that resumes after a pause would replace the pages of its successor.
+// A leader that resumes after a pause must not replace the pages of its successor. So it has to
+// have led at that time, and does not use the current date, since it may have been paused again.
 func (p *FrozenPublisher) repeatDuePages(now time.Time) {
 	for shard, repeatAt := range p.repeatTimes {
-		if repeatAt.IsZero() || now.Before(repeatAt) {
+		if repeatAt.IsZero() || now.Before(repeatAt) || p.ConfirmLeadership != nil && !p.ConfirmLeadership(shard, repeatAt) {
 			continue
 		}
 		p.repeatTimes[shard] = time.Time{}

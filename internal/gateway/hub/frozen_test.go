@@ -235,3 +235,25 @@ func TestLeaderThatResumesAfterItsRepeatWasDueUndoesNoFreeze(t *testing.T) {
 		testutil.RequireEqual(t, "frozen", f.access.isFrozen(id), true)
 	})
 }
+
+// The successor's first pages are over 30 s older than the repeat of the paused leader.
+func TestLeaderThatResumesBeforeTheRepeatOfItsSuccessorUndoesNoFreeze(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		id, startTime := deriveTestAccount("alice"), time.Now()
+		publish := func(entryCount uint64, accounts ...payword.AccountID) *tracker.FrozenPublisher {
+			publisher := tracker.NewFrozenPublisher(f.fleet.services[0])
+			publisher.PublishShard(id.Shard(f.ShardCount), f.ShardCount, accounts, wire.NewFrozenPosition(1, entryCount), time.Now())
+			publisher.SendPages()
+			f.fleet.deliverItems()
+			return publisher
+		}
+		paused := publish(200)
+		paused.ConfirmLeadership = func(_ uint16, since time.Time) bool { return since.Before(startTime.Add(time.Second)) }
+		time.Sleep(2 * time.Second)
+		publish(300, id)
+		time.Sleep(34 * time.Second)
+		paused.SendPages()
+		f.fleet.deliverItems()
+		testutil.RequireEqual(t, "frozen", f.access.isFrozen(id), true)
+	})
+}
