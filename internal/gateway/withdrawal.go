@@ -29,7 +29,7 @@ func (s *Server) checkReadiness() (string, error) {
 	case s.draining.Load():
 		return "", errors.New("the gateway is draining")
 	case withdrawal != nil && withdrawal.Cause == readiness.CauseLedger:
-		return "", fmt.Errorf("the gateway reaches %s, and %s reaches more", shards, withdrawal.AlternateHost)
+		return "", fmt.Errorf("the gateway reaches %s, and %s reaches more, or equally many different ones", shards, withdrawal.AlternateHost)
 	case s.router.Metadata() == nil:
 		return "", errors.New(hub.NewNoMetadataError().Message)
 	case withdrawal != nil:
@@ -44,16 +44,17 @@ func (s *Server) isReady() bool {
 }
 
 func (s *Server) readOwnState() readiness.OwnState {
-	keys, servedCount, hasKeys := s.logins.DescribeKeys(), s.router.CountServedShards(), s.logins.CheckLoaded() == nil
+	keys, servedShards, hasKeys := s.logins.DescribeKeys(), s.router.ListServedShards(), s.logins.CheckLoaded() == nil
 	_, occupancy := s.connections.ReadHostConnections()
 	isCongested := s.hub.IsCongested() || s.connections.IsThrottling()
 	return readiness.OwnState{
 		State: readiness.State{
 			IsReady:          hasKeys && !s.draining.Load() && s.withdrawal.Load() == nil && s.router.Metadata() != nil,
-			ServedShardCount: servedCount, Occupancy: occupancy, IsCongested: isCongested,
+			ServedShardCount: len(servedShards), ServedShardsDigest: readiness.DigestShards(servedShards),
+			Occupancy: occupancy, IsCongested: isCongested,
 			KeysDigest: keys.DocumentDigest, UsableKeysDigest: keys.Digest, KeysAge: time.Since(keys.FetchedAt),
 		},
-		LacksShards: servedCount < int(s.shardCount), LacksKeys: !hasKeys, HasKeyFetchFailed: keys.HasFetchFailed,
+		LacksShards: len(servedShards) < int(s.shardCount), LacksKeys: !hasKeys, HasKeyFetchFailed: keys.HasFetchFailed,
 	}
 }
 

@@ -45,8 +45,10 @@ func TestBrokerThatNoGatewayReachesHandsItsShardsOver(t *testing.T) {
 }
 
 // countServedShards reads the metrics of the first gateway.
-func (h *harness) countServedShards() int {
-	metrics := testutil.Must(testutil.FetchText(h.viewerTLS, "https://"+h.Config.Gateways[0].AdminAddress+"/metrics"))
+func (h *harness) countServedShards() int { return h.countServedShardsAt(0) }
+
+func (h *harness) countServedShardsAt(gatewayIndex int) int {
+	metrics := testutil.Must(testutil.FetchText(h.viewerTLS, "https://"+h.Config.Gateways[gatewayIndex].AdminAddress+"/metrics"))
 	return testutil.Must(strconv.Atoi(regexp.MustCompile(`(?m)^chunkpay_gateway_served_shards\S* (\d+)$`).FindStringSubmatch(metrics)[1]))
 }
 
@@ -64,4 +66,18 @@ func TestBrokerThatOnlyAWithdrawnGatewayReachesHandsItsShardsOver(t *testing.T) 
 	testutil.RequireNoError(t, h.Heal(cluster.Gateway(2)))
 	testutil.RequireNoError(t, h.Heal(cluster.Gateway(1)))
 	h.waitUntil("broker 3 leads a shard again", func() bool { return countLedShards() > 0 })
+}
+
+func TestOneOfTwoGatewaysWithEquallyManyShardsGetsThemAll(t *testing.T) {
+	t.Parallel()
+	h := startClusterWith(t, cluster.Options{BrokerCount: 3, GatewayCount: 2, Partitionable: true, Configure: func(settings *config.Cluster) { settings.ShardCount = 3 }})
+	h.waitUntil("each broker leads one shard", func() bool {
+		brokers := testutil.Must(h.admin.GetStatus(h.ctx)).Brokers
+		return brokers[0].LeaderCount == 1 && brokers[1].LeaderCount == 1 && brokers[2].LeaderCount == 1
+	})
+	countMostShards := func() int { return max(h.countServedShardsAt(0), h.countServedShardsAt(1)) }
+	testutil.RequireNoError(t, h.Block(cluster.Gateway(1), cluster.Broker(3)))
+	testutil.RequireNoError(t, h.Block(cluster.Gateway(2), cluster.Broker(1)))
+	h.waitUntil("each gateway has lost a shard", func() bool { return countMostShards() < 3 })
+	h.waitUntil("one gateway reaches every shard", func() bool { return countMostShards() == 3 })
 }

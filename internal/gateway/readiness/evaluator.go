@@ -4,7 +4,10 @@
 package readiness
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -33,6 +36,8 @@ type State struct {
 	// IsReady is true if the gateway accepts logins.
 	IsReady          bool `json:"ready"`
 	ServedShardCount int  `json:"served_shards"`
+	// ServedShardsDigest is the result of DigestShards. A host of release 0.4 omits it.
+	ServedShardsDigest string `json:"served_shards_digest"`
 	// Occupancy is the share of the host's connections that is in use.
 	Occupancy float64 `json:"occupancy"`
 	// IsCongested is true if the gateway has recently been slow to answer, or turns new viewers away.
@@ -64,13 +69,28 @@ func (s State) hasSameKeys(other State) bool {
 	return s.KeysDigest == other.KeysDigest || s.UsableKeysDigest != "" && s.UsableKeysDigest == other.UsableKeysDigest
 }
 
+// DigestShards identifies a list of shards in ascending order.
+func DigestShards(shards []uint16) string {
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, shards)))
+}
+
+// compareShards is positive if s should serve in place of other. The digests decide between equally
+// many shards, because brokers hand their shards over only once their gateways have withdrawn.
+func (s State) compareShards(other State) int {
+	order := cmp.Compare(s.ServedShardCount, other.ServedShardCount)
+	if s.ServedShardsDigest == "" || other.ServedShardsDigest == "" {
+		return order
+	}
+	return cmp.Or(order, cmp.Compare(s.ServedShardsDigest, other.ServedShardsDigest))
+}
+
 // findCause returns what other can serve, and own cannot.
 func (own OwnState) findCause(other State) Cause {
 	switch {
 	case !other.IsReady || other.Occupancy > maxAlternateOccupancy:
-	case other.ServedShardCount > own.ServedShardCount:
+	case other.compareShards(own.State) > 0:
 		return CauseLedger
-	case own.LacksKeys, own.HasKeyFetchFailed && !own.hasSameKeys(other) && other.KeysAge < own.KeysAge && other.ServedShardCount == own.ServedShardCount:
+	case own.LacksKeys, own.HasKeyFetchFailed && !own.hasSameKeys(other) && other.KeysAge < own.KeysAge && other.compareShards(own.State) == 0:
 		return CauseLoginKeys
 	}
 	return NoCause

@@ -213,16 +213,18 @@ func (r *Router) SetAddresses(addresses []string) {
 func (r *Router) Metadata() *wire.Metadata { return r.metadata.Load() }
 
 // CountServedShards returns the number of shards with a responsive leader.
-func (r *Router) CountServedShards() int {
+func (r *Router) CountServedShards() int { return len(r.ListServedShards()) }
+
+// ListServedShards returns the shards with a responsive leader, in ascending order.
+func (r *Router) ListServedShards() (shards []uint16) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	count := 0
 	for shard := range r.options.ShardCount {
 		if r.findLeaderLocked(shard) != nil {
-			count++
+			shards = append(shards, shard)
 		}
 	}
-	return count
+	return shards
 }
 
 // NewPollSchedule returns the schedule for a caller that polls while Backlog.Paced is true.
