@@ -2,8 +2,7 @@ package peer
 
 import (
 	"container/list"
-	"maps"
-	"slices"
+	"sort"
 
 	"github.com/novellastream/chunkpay/manifest"
 )
@@ -105,12 +104,12 @@ func (c *cacheIndex) measureRun(id manifest.ChunkID) (behind, ahead uint32) {
 
 // listRanges returns the maximal ranges of cached chunks, in order of track and index.
 func (c *cacheIndex) listRanges() (ranges []Range) {
-	for _, key := range slices.Sorted(maps.Keys(c.entries)) {
-		if last := len(ranges) - 1; last >= 0 && packID(ranges[last].First)+cacheKey(ranges[last].Count) == key {
-			ranges[last].Count++
-		} else {
-			ranges = append(ranges, Range{First: c.entries[key].Value.(*cacheEntry).id, Count: 1})
+	for _, element := range c.entries {
+		if id := element.Value.(*cacheEntry).id; id.Index == 0 || !c.contains(manifest.ChunkID{Track: id.Track, Index: id.Index - 1}) {
+			_, count := c.measureRun(id)
+			ranges = append(ranges, Range{First: id, Count: count})
 		}
 	}
+	sort.SliceStable(ranges, func(a, b int) bool { return packID(ranges[a].First) < packID(ranges[b].First) })
 	return ranges
 }

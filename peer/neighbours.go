@@ -1,11 +1,11 @@
 package peer
 
 import (
-	"cmp"
 	"fmt"
 	"iter"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -116,8 +116,8 @@ func (s *sink) introduceNeighboursLocked(need peerwire.FindNeighbours, now time.
 	statuses := reply.Statuses
 	rand.Shuffle(len(statuses), func(a, b int) { statuses[a], statuses[b] = statuses[b], statuses[a] })
 	// Saturated neighbours only fill the reply.
-	slices.SortStableFunc(statuses, func(a, b peerwire.Status) int {
-		return cmp.Compare(min(b.SpareKbps, usefulSpareKbps), min(a.SpareKbps, usefulSpareKbps))
+	sort.SliceStable(statuses, func(a, b int) bool {
+		return min(statuses[a].SpareKbps, usefulSpareKbps) > min(statuses[b].SpareKbps, usefulSpareKbps)
 	})
 	reply.Statuses = statuses[:min(len(statuses), pairing.MaxIntroductions)]
 	s.sendLocked(&reply)

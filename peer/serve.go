@@ -1,10 +1,10 @@
 package peer
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/sleep"
@@ -23,7 +23,8 @@ func (p *Peer) ListHeldRanges() []Range {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	ranges := slices.DeleteFunc(p.cache.listRanges(), func(held Range) bool { return !p.isMainTrack(held.First.Track) })
-	slices.SortStableFunc(ranges, func(a, b Range) int { return cmp.Compare(b.Count, a.Count) })
+	// Each instance of a generic sort would enlarge the web download.
+	sort.SliceStable(ranges, func(a, b int) bool { return ranges[a].Count > ranges[b].Count })
 	return ranges
 }
 

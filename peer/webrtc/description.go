@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 
@@ -94,7 +95,7 @@ func compressDescription(sdp string) ([]byte, error) {
 	}
 	d.roleIndex, d.fingerprint = uint8(roleIndex), [32]byte(fingerprint)
 	// A host with too many interfaces keeps the candidates that work across networks.
-	slices.SortStableFunc(d.candidates, func(a, b candidate) int { return int(a.typeIndex) - int(b.typeIndex) })
+	sort.SliceStable(d.candidates, func(a, b int) bool { return d.candidates[a].typeIndex < d.candidates[b].typeIndex })
 	d.candidates = d.candidates[:min(len(d.candidates), maxCandidateCount)]
 	return codec.Append(nil, &d), nil
 }
