@@ -21,6 +21,8 @@ type claim struct {
 	explainedEarnings int64
 	// isStored marks a claim that came from a wallet.
 	isStored bool
+	// isReleased marks a chain whose payer has stated that it reveals no more tokens.
+	isReleased bool
 	// unsentSince is the time of the oldest change that no request carries, and
 	// inFlightSince that of the oldest change that request carries. Each is zero if
 	// there is none.

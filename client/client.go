@@ -88,11 +88,12 @@ func (c *Client) collectWalletContents() walletContents {
 
 // findDeadline returns when runDueWork next has work, or zero.
 func (c *Client) findDeadline(now time.Time) time.Time {
-	return findEarliest(c.connection.findDeadline(now), c.earner.findDeadline(), c.wallet.findDeadline())
+	return findEarliest(c.connection.findDeadline(now), c.earner.findDeadline(), c.earner.findBrokenPairDeadline(), c.wallet.findDeadline())
 }
 
 func (c *Client) runDueWork(now time.Time) {
 	c.earner.rotateHandles(now)
+	c.earner.finalizeBrokenPairs(now)
 	c.wallet.startDueSave(now)
 	c.connection.checkLink(now)
 	c.connection.sendDueFrame(now)

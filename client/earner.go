@@ -23,6 +23,8 @@ type earner struct {
 	redeemer *redeemer
 	handles  handleList
 	payees   []*Payee
+	// brokenPayees are closed, but were owed tokens. They are ordered by age, oldest first.
+	brokenPayees []*Payee
 	// hadPayee is true if a payer has reached this process since the last retirement of the handles.
 	hadPayee bool
 	// retiring is true while a protocol.RetireHandles has no outcome.
@@ -104,6 +106,7 @@ func (e *earner) closePayees(now time.Time) {
 	for len(e.payees) > 0 {
 		e.payees[0].close(now)
 	}
+	e.finalizeBrokenPairs(now)
 }
 
 // admitCommitment returns nil if commitment is genuine, is from payer to a live handle of
@@ -140,11 +143,14 @@ func (e *earner) admitCommitment(commitment *payword.Commitment, payer payword.A
 }
 
 // acceptRelease finalizes the chain of an encoded commitment that payer will not use.
-// A chain that belongs to a pair is left to that pair, whose tokens may still be in transit.
+// A chain that belongs to a pair is left to acceptLastToken.
 func (e *earner) acceptRelease(encoded []byte, payer payword.AccountID, now time.Time) error {
 	var commitment payword.Commitment
 	if err := commitment.UnmarshalBinary(encoded); err != nil {
 		return err
+	}
+	if e.rotateHandles(now); e.acceptLastToken(&commitment, payer, now) {
+		return nil
 	}
 	err := e.admitCommitment(&commitment, payer, now)
 	if err == nil {

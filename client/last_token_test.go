@@ -3,35 +3,129 @@ package client
 import (
 	"fmt"
 	"testing"
+	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
-// The pair breaks while its third token is in transit. Whichever side redeems first decides whether it counts.
+// startUnpaidPair returns a pair that has paid for 2 chunks, and the payment for a third, which has not arrived.
+func (f *fixture) startUnpaidPair(downloader, uploader *Client) (*testPair, Payment) {
+	pair := f.startPair(downloader, uploader)
+	pair.transferChunks(2)
+	testutil.RequireNoError(f.t, pair.payee.Reserve(chunkSize))
+	return pair, pair.revealTokens(chunkSize)[0]
+}
+
+// compareStatistics returns an error unless both sides count the credited tokens. It requires those to lie between them.
+func (f *fixture) compareStatistics(downloader, uploader *Client) error {
+	paidCount, creditedCount, earnedCount := downloader.Stats().TokensPaid, int64(f.countCreditedTokens("uploader")), uploader.Stats().TokensEarned
+	if paidCount < creditedCount || earnedCount > creditedCount {
+		f.t.Errorf("TokensPaid is %d and TokensEarned %d, expected the %d credited tokens between them", paidCount, earnedCount, creditedCount)
+	}
+	if paidCount != creditedCount || earnedCount != creditedCount {
+		return fmt.Errorf("TokensPaid is %d and TokensEarned %d, but the ledger has credited %d", paidCount, earnedCount, creditedCount)
+	}
+	return nil
+}
+
 func TestStatisticsMatchTheLedgerAfterALostToken(t *testing.T) {
+	for name, breakPair := range map[string]func(t *testing.T, pair *testPair, downloader, uploader *Client){
+		"the uploader redeems first": func(t *testing.T, pair *testPair, _, uploader *Client) {
+			pair.payee.Close()
+			testutil.RequireNoError(t, uploader.Flush(t.Context()))
+			advanceTime(lastTokenTimeout - time.Second)
+			pair.payer.Abandon()
+		},
+		"the downloader redeems first": func(t *testing.T, pair *testPair, downloader, _ *Client) {
+			pair.payee.Close()
+			pair.payer.Abandon()
+			testutil.RequireNoError(t, downloader.Flush(t.Context()))
+		},
+		"the downloader is suspended before the uploader notices": func(_ *testing.T, pair *testPair, downloader, _ *Client) {
+			downloader.Suspend()
+			completeExchange()
+			pair.payee.Close()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulated(t, func(t *testing.T, f *fixture) {
+				downloader, uploader := f.startClient("downloader"), f.startClient("uploader")
+				pair, _ := f.startUnpaidPair(downloader, uploader)
+				breakPair(t, pair, downloader, uploader)
+				completeExchange()
+				testutil.RequireNoError(t, uploader.Flush(t.Context()))
+				testutil.RequireEqual(t, "escrow", f.readBalance("downloader").Escrow, 0)
+				testutil.RequireNoError(t, downloader.Flush(t.Context()))
+				testutil.RequireNoError(t, f.compareStatistics(downloader, uploader))
+				testutil.RequireEqual(t, "CreditEarned", uploader.Stats().CreditEarned, 3*tokenEarning)
+			})
+		})
+	}
+}
+
+// The uploader has left when the token is repeated. Whichever side redeems first decides whether it counts.
+func TestStatisticsMatchTheLedgerAfterALostTokenAndRelease(t *testing.T) {
 	for _, isPayerFirst := range []bool{false, true} {
 		runSimulated(t, func(t *testing.T, f *fixture) {
 			downloader, uploader := f.startClient("downloader"), f.startClient("uploader")
-			pair := f.startPair(downloader, uploader)
-			pair.transferChunks(2)
-			pair.revealTokens(chunkSize)
-			pair.payee.Close()
+			pair, _ := f.startUnpaidPair(downloader, uploader)
+			if !isPayerFirst {
+				testutil.RequireNoError(t, uploader.Close(t.Context()))
+			}
+			f.interceptNext(1, protocol.TypeSignal, protocol.NewError(protocol.CodePeerGone), false)
 			pair.payer.Abandon()
-			first, second := uploader, downloader
+			testutil.RequireNoError(t, downloader.Flush(t.Context()))
 			if isPayerFirst {
-				first, second = second, first
+				testutil.RequireNoError(t, uploader.Close(t.Context()))
 			}
-			testutil.RequireNoError(t, first.Flush(t.Context()))
-			testutil.RequireNoError(t, second.Flush(t.Context()))
-			paidCount, creditedCount, earnedCount := downloader.Stats().TokensPaid, int64(f.countCreditedTokens("uploader")), uploader.Stats().TokensEarned
-			if paidCount < creditedCount || earnedCount > creditedCount {
-				t.Errorf("TokensPaid is %d and TokensEarned %d, expected the %d credited tokens between them", paidCount, earnedCount, creditedCount)
-			}
-			var violation error
-			if paidCount != creditedCount || earnedCount != creditedCount {
-				violation = fmt.Errorf("TokensPaid is %d and TokensEarned %d, but the ledger has credited %d", paidCount, earnedCount, creditedCount)
-			}
-			testutil.ExpectBug(t, "K228", violation)
+			testutil.ExpectBug(t, "K228", f.compareStatistics(downloader, uploader))
 		})
 	}
+}
+
+func TestChainOfASilentPayerIsFinalizedInTime(t *testing.T) {
+	for name, finish := range map[string]func(t *testing.T, uploader *Client){
+		"within a minute": func(*testing.T, *Client) { advanceTime(57 * time.Second) },
+		"by Close":        func(t *testing.T, uploader *Client) { testutil.RequireNoError(t, uploader.Close(t.Context())) },
+		"by Suspend":      func(_ *testing.T, uploader *Client) { uploader.Suspend() },
+		"by EndPairs":     func(_ *testing.T, uploader *Client) { uploader.EndPairs() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulated(t, func(t *testing.T, f *fixture) {
+				uploader := f.startClient("uploader")
+				pair, _ := f.startUnpaidPair(f.startClient("downloader"), uploader)
+				testutil.RequireNoError(t, uploader.Flush(t.Context()))
+				pair.payee.Close()
+				closedAt := time.Now()
+				finish(t, uploader)
+				completeExchange()
+				testutil.RequireEqual(t, "escrow", f.readBalance("downloader").Escrow, 0)
+				testutil.RequireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 2)
+				testutil.RequireEqual(t, "a wait", time.Since(closedAt) > time.Second, name == "within a minute")
+			})
+		})
+	}
+}
+
+func TestReleaseNeedsItsPayerAndAGenuineToken(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		uploader := f.startClient("uploader")
+		pair, payment := f.startUnpaidPair(f.startClient("downloader"), uploader)
+		pair.payee.Close()
+		sendRelease := func(sender string) {
+			release := payword.Commitment{Terms: f.Chains[0].Terms}
+			copy(release.Signature[:], codec.Append(nil, &payment))
+			f.findConn(uploader).Push(&Signal{Account: deriveAccount(sender), Kind: protocol.SignalRelease, Payload: codec.Append(nil, &release)})
+			completeExchange()
+			testutil.RequireNoError(t, uploader.Flush(t.Context()))
+			testutil.RequireEqual(t, "TokensEarned after the release of "+sender, uploader.Stats().TokensEarned, 2)
+			testutil.RequireEqual(t, "escrow after the release of "+sender, f.readBalance("downloader").Escrow > 0, sender != "downloader")
+		}
+		sendRelease("stranger")
+		payment.Index++
+		sendRelease("downloader")
+	})
 }

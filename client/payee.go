@@ -44,6 +44,8 @@ type Payee struct {
 	reservedBytes  int64
 	paidTokenCount int
 	closed         bool
+	// closedAt is set if the pair has ended with unpaid bytes.
+	closedAt time.Time
 
 	// Most pairs have only one chain. It is stored inline, so that a payment reads one object.
 	hasFirstClaim bool
@@ -194,11 +196,10 @@ func (p *Payee) AcceptPayment(payment Payment) (newTokenCount int, err error) {
 	}
 	now := time.Now()
 	e.rotateHandles(now)
-	index := slices.IndexFunc(p.chains, func(chain *claim) bool { return chain.redemption.Terms.Chain == payment.Chain })
-	if index < 0 {
+	chain := p.findChain(payment.Chain)
+	if chain == nil {
 		return 0, fmt.Errorf("%w: %v", ErrUnknownChain, payment.Chain)
 	}
-	chain := p.chains[index]
 	if newTokenCount, err = e.redeemer.acceptPayment(chain, &payment, now); newTokenCount > 0 {
 		p.paidTokenCount += newTokenCount
 		// A token changes no other deadline, and this path runs for every chunk.
@@ -207,13 +208,23 @@ func (p *Payee) AcceptPayment(payment Payment) (newTokenCount int, err error) {
 	return newTokenCount, err
 }
 
-// Close ends the pair. Its chains accept no more tokens, and are finalized with
-// the next redemptions.
+func (p *Payee) findChain(id payword.ChainID) *claim {
+	for _, chain := range p.chains {
+		if chain.redemption.Terms.Chain == id {
+			return chain
+		}
+	}
+	return nil
+}
+
+// Close ends the pair. Its chains are finalized with the next redemptions. If bytes are unpaid,
+// they first wait for up to 30 s for the token that Payer.Abandon sends through the gateway.
 func (p *Payee) Close() {
 	p.earner.env.mutex.Lock()
 	defer p.earner.env.mutex.Unlock()
 	now, chains := time.Now(), p.chains
 	p.close(now)
+	p.earner.env.scheduleAt(p.earner.findBrokenPairDeadline(), now)
 	// Only these deadlines can be new, and schedule would read every claim.
 	for _, chain := range chains {
 		if chain.isSubmittable() {
@@ -226,13 +237,17 @@ func (p *Payee) close(now time.Time) {
 	if p.closed {
 		return
 	}
-	e := p.earner
+	e, isOwed := p.earner, p.countUnpaidBytes(0) > 0
 	for _, chain := range p.chains {
-		e.redeemer.finalizeClaim(chain, now)
+		if !isOwed || chain.isReleased {
+			e.redeemer.finalizeClaim(chain, now)
+		}
 	}
-	if p.countUnpaidBytes(0) > 0 {
+	if p.closed = true; isOwed {
 		e.recordNonpayment(nonpayment{payer: p.payer, newPayerBytes: p.countNewPayerBytes(), at: now})
+		e.brokenPayees, p.closedAt = append(e.brokenPayees, p), now
+	} else {
+		p.chains = nil
 	}
-	p.closed, p.chains = true, nil
 	e.payees = removeElement(e.payees, p)
 }

@@ -354,7 +354,7 @@ func (p *Payer) SetPeer(peer PeerID) {
 func (p *Payer) Close() { p.lockAndClose(false) }
 
 // Abandon ends a pair whose connection failed. It releases all unused
-// commitments, and submits the last revealed tokens on the payee's behalf.
+// commitments, and sends the last revealed tokens to both the payee and the ledger.
 func (p *Payer) Abandon() { p.lockAndClose(true) }
 
 func (p *Payer) lockAndClose(abandoned bool) {
@@ -377,10 +377,7 @@ func (p *Payer) close(now time.Time, abandoned bool) {
 		if !chain.taken || abandoned && chain.revealedIndex == 0 {
 			o.releaseCommitment(p.peer, chain.buildCommitment(), now)
 		} else if abandoned {
-			o.redeemer.addPayerClaim(payword.Redemption{
-				Terms: chain.terms, Anchor: chain.anchor,
-				Index: chain.revealedIndex, Token: chain.tokens.AdvanceTo(chain.revealedIndex),
-			}, now)
+			o.releaseUsedChain(p.peer, chain, now)
 		}
 	}
 	// A payee that never received a commitment has left no chain open, and after Suspend the fault is the payer's.

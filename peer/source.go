@@ -70,6 +70,8 @@ type source struct {
 	isStalled bool
 	// isReceiving is true from the first piece of a chunk until its payment.
 	isReceiving bool
+	// isTokenLate is true if the last chunk took so long that an uploader may have ended its drain without the token.
+	isTokenLate bool
 	// finished is set by the uploader's Goodbye.
 	finished bool
 }
@@ -220,7 +222,7 @@ func (s *source) release(cause error) {
 	s.handleOutcomeLocked(cause, now)
 	switch {
 	case s.plan.Payer == nil:
-	case orderly:
+	case orderly && !s.isTokenLate:
 		s.plan.Payer.Close()
 	default:
 		s.plan.Payer.Abandon()

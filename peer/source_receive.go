@@ -182,6 +182,7 @@ func (s *source) discardAssembly(current *assembly) {
 // chunk is paid for even if the origin has supplied it meanwhile.
 func (s *source) payLocked(chunk *manifest.Chunk, now time.Time) error {
 	position := s.findRequest(s.encodeIndex(chunk.ID))
+	s.isTokenLate = now.Sub(s.requests[position].sentAt) > drainTimeout
 	// Small chunks of alternate audio do not count towards the source's delay or usefulness.
 	if chunk.ID.Track == s.track {
 		s.delay = min((s.delay+now.Sub(s.requests[position].sentAt))/2, maxDelay)

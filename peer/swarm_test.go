@@ -139,3 +139,22 @@ func TestBufferingPlayerDoesNotWaitForASlowUploader(t *testing.T) {
 		}
 	})
 }
+
+// The uploader stops within a chunk that takes longer than drainTimeout. The pair ends in order, but without the token.
+func TestTokenAfterTheUploadersDrainIsCounted(t *testing.T) {
+	runSwarm(t, func(t *testing.T, s *swarm) {
+		link := new(Uplink)
+		uploader := s.startUploader("uploader", heldCount, Config{Uplink: link})
+		downloader := s.startViewer("downloader", s.rewriteMessages(peerwire.TypeToken, func(protocol.RawMessage) []byte { return nil }))
+		downloader.waitUntil(0, "a piece is sent", func(Statistics) bool {
+			rate, spareRate := link.MeasureRate(fastUpload)
+			return spareRate < rate
+		})
+		uploader.setUploadCap(500_000)
+		time.Sleep(time.Second)
+		uploader.setUploadCap(0)
+		time.Sleep(10 * time.Second)
+		testutil.RequireEqual(t, "chunks from peers", downloader.countPeerChunks(), 1)
+		s.requireSettlement(downloader, uploader)
+	})
+}

@@ -268,8 +268,9 @@ func (c *Conn) applyMessage(message protocol.RawMessage) protocol.Message {
 		issued.Ticket.Sign(s.signingKey)
 		return issued
 	case protocol.TypeSignal:
-		signal := DecodeMessage[protocol.Signal](message)
-		s.Conns[signal.Peer].Push(&protocol.Signal{Peer: c.ID, Account: c.Account, Kind: signal.Kind, Payload: signal.Payload})
+		if signal := DecodeMessage[protocol.Signal](message); signal.Peer < protocol.PeerID(len(s.Conns)) {
+			s.Conns[signal.Peer].Push(&protocol.Signal{Peer: c.ID, Account: c.Account, Kind: signal.Kind, Payload: signal.Payload})
+		}
 	case protocol.TypeGetBalance:
 		return balance
 	case protocol.TypeStartSession:

@@ -14,13 +14,13 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-func containsCommitment(data []byte) bool {
+func containsMessage(data []byte, messageType protocol.Type) bool {
 	for len(data) > 0 {
 		message, rest, err := protocol.SplitMessage(data)
 		if err != nil {
 			return false
 		}
-		if message.Type() == new(peerwire.Commitment).Type() {
+		if message.Type() == messageType {
 			return true
 		}
 		data = rest
@@ -33,7 +33,7 @@ func TestLinkThatDropsBeforeItsFirstChunkFreesTheEscrow(t *testing.T) {
 	f := startFixture(t)
 	uploader := f.startUploader(t, "uploader", fastUpload, viewerOptions{})
 	downloader := f.startViewer(t, "downloader", viewerOptions{interceptWrite: func(conn peer.Conn, data []byte) (int, error) {
-		if containsCommitment(data) {
+		if containsMessage(data, peerwire.TypeCommitment) {
 			return 0, io.ErrClosedPipe
 		}
 		return conn.Write(data)
@@ -141,4 +141,31 @@ func TestPayerThatLeavesFirstIsRefunded(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The downloader stalls before it sends a token, until the uploader has ended the pair as unpaid.
+func TestTokenOfAStalledDownloaderReachesTheUploader(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	uploader := f.startUploader(t, "uploader", fastUpload, viewerOptions{})
+	var isStalled atomic.Bool
+	resume := make(chan struct{})
+	downloader := f.startViewer(t, "downloader", viewerOptions{interceptWrite: func(conn peer.Conn, data []byte) (int, error) {
+		if containsMessage(data, peerwire.TypeToken) {
+			isStalled.Store(true)
+			select {
+			case <-resume:
+			case <-t.Context().Done():
+			}
+			return 0, io.ErrClosedPipe
+		}
+		return conn.Write(data)
+	}})
+	downloader.waitFor(0, "the uploader ends the pair", func(peer.Statistics) bool {
+		return isStalled.Load() && uploader.Statistics().DownloaderCount == 0
+	})
+	testutil.RequireNoError(t, uploader.Client().Flush(t.Context()))
+	close(resume)
+	testutil.WaitUntil(t, waitTimeout, "the token arrives", func() bool { return uploader.Statistics().TokensReceived > 0 })
+	f.expectSettlement(t, downloader, uploader, 1)
 }
