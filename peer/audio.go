@@ -7,7 +7,7 @@ import (
 	"github.com/novellastream/chunkpay/manifest"
 )
 
-// Alternate audio has no pairs, subscription or read-ahead of its own. A viewer
+// Alternate audio has no pairs, subscription or window of its own. A viewer
 // that holds the video of a play time usually holds its audio too, so a read that
 // is not yet due asks the video's sources in turn, and then the origin.
 
@@ -33,9 +33,7 @@ func (s *scheduler) requestAudioLocked(id manifest.ChunkID, now time.Time) bool 
 	if s.downloader.isRequestedLocked(id) {
 		return slack > -grace
 	}
-	mayHold := func(candidate *source) bool {
-		return candidate.state == pairActive && candidate.notHeldIndex != candidate.encodeIndex(id)
-	}
+	mayHold := func(candidate *source) bool { return candidate.mayHoldAudio(id) }
 	if slack < 0 || !slices.ContainsFunc(s.downloader.sources, mayHold) {
 		return false
 	}
@@ -43,6 +41,38 @@ func (s *scheduler) requestAudioLocked(id manifest.ChunkID, now time.Time) bool 
 		s.downloader.requestBeyondPipelineLocked(chunk, timeout, now, mayHold)
 	}
 	return true
+}
+
+func (s *source) mayHoldAudio(id manifest.ChunkID) bool {
+	return s.state == pairActive && s.notHeldIndex != s.encodeIndex(id)
+}
+
+// prefetchAudio follows the read of a chunk. Without a playhead, a player that reads alternate audio with
+// its video makes every such read due. So each asks a source for one later chunk, the first missing one
+// that leaves it Policy.UrgentWindow to answer. A source that lacks the track thus refuses once for each read.
+func (p *Peer) prefetchAudio(read *manifest.Chunk) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now, cursor := time.Now(), p.title.PeekChunk(p.window.cursor)
+	if p.closed || !p.window.started || cursor == nil || p.window.hasPlayhead(now) || !p.isSharedAudio(read.ID.Track) {
+		return
+	}
+	for id := read.ID; ; {
+		id.Index++
+		chunk := p.title.PeekChunk(id)
+		if chunk == nil || chunk.Start >= min(read.Start, cursor.Start)+p.getReadAheadLocked() {
+			return
+		}
+		slack, _ := p.scheduler.computeSlack(chunk, cursor.Start)
+		if slack < p.policy.UrgentWindow || p.cache.contains(id) || p.origin.fetches[id] != nil || p.downloader.isRequestedLocked(id) {
+			continue
+		}
+		mayHold := func(candidate *source) bool { return candidate.mayHoldAudio(id) }
+		if !p.downloader.requestChunkLocked(chunk, slack, now, mayHold) {
+			p.downloader.requestBeyondPipelineLocked(chunk, slack, now, mayHold)
+		}
+		return
+	}
 }
 
 // requestBeyondPipelineLocked asks a source that satisfies holds for chunk, although its requests for

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"testing"
 	"testing/fstest"
@@ -128,23 +127,34 @@ func TestAudioWithoutAPlayheadUsesTheVideosPair(t *testing.T) {
 
 // ffmpeg reads the audio and the video of a play time together, and reports no playhead.
 func TestAudioThatIsReadWithItsVideoComesFromAPeer(t *testing.T) {
-	runSwarm(t, func(t *testing.T, s *swarm) {
-		title := buildDubbedTitle(t, time.Second, 0)
-		uploader := s.startViewerOf(title, "uploader", Config{Settings: Settings{UploadBitsPerSecond: fastUpload}})
-		for index := range uint32(120) {
-			uploader.readChunk(0, index)
-			uploader.readChunk(1, index)
+	for _, chunkDuration := range []time.Duration{250 * time.Millisecond, time.Second, 4 * time.Second} {
+		for _, holdsAudio := range []bool{true, false} {
+			t.Run(fmt.Sprintf("%v/holdsAudio=%t", chunkDuration, holdsAudio), func(t *testing.T) {
+				runSwarm(t, func(t *testing.T, s *swarm) {
+					const chunkCount, startCount = 120, 40
+					title := buildDubbedTitle(t, chunkDuration, manifest.ChunkSize/4)
+					uploader := s.startViewerOf(title, "uploader", Config{Settings: Settings{UploadBitsPerSecond: fastUpload}})
+					for index := range uint32(chunkCount) {
+						if uploader.readChunk(0, index); holdsAudio {
+							uploader.readChunk(1, index)
+						}
+					}
+					time.Sleep(3 * time.Second)
+					downloader, expectedAudioSource := s.startViewerOf(title, "downloader", Config{}), SourceOrigin
+					if holdsAudio {
+						expectedAudioSource = SourcePeer
+					}
+					for index := range uint32(chunkCount) {
+						if videoSource, audioSource := downloader.readChunk(0, index), downloader.readChunk(1, index); index >= startCount {
+							testutil.RequireEqual(t, fmt.Sprint("source of video ", index), videoSource, SourcePeer)
+							testutil.RequireEqual(t, fmt.Sprint("source of audio ", index), audioSource, expectedAudioSource)
+						}
+						time.Sleep(chunkDuration)
+					}
+					statistics := downloader.Statistics()
+					testutil.RequireEqual(t, "bytes received", statistics.PeerBytes+statistics.OriginBytes, statistics.ReadBytes)
+				})
+			})
 		}
-		time.Sleep(3 * time.Second)
-		downloader := s.startViewerOf(title, "downloader", Config{})
-		for index := range uint32(60) {
-			downloader.readChunk(0, index)
-			if downloader.readChunk(1, index) != SourceOrigin {
-				testutil.ExpectBug(t, "K246", nil)
-			}
-			time.Sleep(time.Second)
-		}
-		testutil.RequireEqual(t, "video from the uploader", downloader.Statistics().PeerBytes > 0, true)
-		testutil.ExpectBug(t, "K246", errors.New("all 60 chunks of audio came from the origin"))
-	})
+	}
 }

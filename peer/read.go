@@ -18,7 +18,8 @@ const maxReadAttempts = 3
 // A read of a video track, or of an audio track in a title without video, moves
 // the play position there, and the Peer reads ahead from it. Other tracks are
 // fetched on demand: alternate audio that is not yet due from the same peers, and
-// the rest from the origin.
+// the rest from the origin. Without a playhead, a read of alternate audio also asks
+// those peers for a later chunk.
 func (p *Peer) ReadChunk(ctx context.Context, id manifest.ChunkID, buffer []byte) ([]byte, Source, error) {
 	if p.title.Contains(id) && p.isMainTrack(id.Track) {
 		p.moveCursor(id)
@@ -27,6 +28,7 @@ func (p *Peer) ReadChunk(ctx context.Context, id manifest.ChunkID, buffer []byte
 	if err != nil {
 		return nil, 0, err
 	}
+	p.prefetchAudio(chunk)
 	data := slices.Grow(buffer[:0], chunk.Size)[:chunk.Size]
 	defer p.cache.pinChunk(id)()
 	for range maxReadAttempts {
