@@ -19,6 +19,10 @@ type claim struct {
 	sentEarlier bool
 	// explainedEarnings is a part of the account's Balance.Earned that includes none of the unredeemed tokens.
 	explainedEarnings int64
+	// initialEarnings is its first value, or 0 for a claim from a wallet.
+	initialEarnings int64
+	// generation is at most that of the account's shard at the time of that first value.
+	generation uint16
 	// isStored marks a claim that came from a wallet.
 	isStored bool
 	// isReleased marks a chain whose payer has stated that it reveals no more tokens.

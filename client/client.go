@@ -49,6 +49,8 @@ type environment struct {
 	// balance is that of the most recent reply, if hasBalance is set.
 	balance    Balance
 	hasBalance bool
+	// generation is that of the account's shard in the last new session or chain, so at most that of balance.
+	generation uint16
 	// stats lacks the fields that the redeemer keeps.
 	stats Stats
 }

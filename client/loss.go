@@ -38,6 +38,44 @@ func (r *redeemer) forgetRolledBackEarnings(claims []*claim, earned int64, now t
 	}
 }
 
+// dependsOnGeneration reports whether recordLoss could call tokens lost after code only because of explainedEarnings.
+func (c *claim) dependsOnGeneration(code Code) bool {
+	isClosedByOther := code == CodeAlreadyFinal && c.source == SourceEarned && !c.redemption.Final
+	return c.explainedEarnings > 0 && c.source != SourcePayer && (code == CodeExpired || code == protocol.CodeChainLost || isClosedByOther)
+}
+
+func needsGeneration(claims []*claim, results []protocol.RedeemResult) bool {
+	for index, claim := range claims {
+		if claim.dependsOnGeneration(results[index].Code) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkGeneration reads the generation of the account's shard, which only a new session shows, and then calls
+// complete. If it has changed, a restore or an override may have taken back explainedEarnings without a reply showing that.
+func (r *redeemer) checkGeneration(claims []*claim, results []protocol.RedeemResult, timing Timing, complete func(Timing, *Error)) {
+	reply := new(protocol.SessionStarted)
+	pending := r.env.requests.startRequest(timing.DoneAt, &protocol.StartSession{}, reply, func(check Timing, refusal *Error) {
+		for index, claim := range claims {
+			switch code := results[index].Code; {
+			case !claim.dependsOnGeneration(code) || refusal == nil && reply.Session.Generation == claim.generation:
+			case code == protocol.CodeChainLost:
+				// A lost chain keeps only credit from before the restore, and if that has survived, so has all earlier credit.
+				claim.explainedEarnings = min(claim.explainedEarnings, claim.initialEarnings)
+			default:
+				claim.explainedEarnings = 0
+			}
+		}
+		timing.DoneAt = check.DoneAt
+		complete(timing, nil)
+	})
+	for _, claim := range claims {
+		claim.request = pending
+	}
+}
+
 // countPossiblyCredited returns how many of the unredeemed tokens may be part of earned, a Balance.Earned.
 func (c *claim) countPossiblyCredited(earned int64) int {
 	if c.explainedEarnings > earned {

@@ -199,6 +199,7 @@ func (o *opener) startSession(now time.Time) {
 		o.startingSession = false
 		if refusal == nil {
 			o.session, o.sequence, o.sessionRefusalCount = reply.Session, 0, 0
+			o.env.generation = reply.Session.Generation
 			o.env.recordBalance(BalanceEvent{Timing: timing, Balance: reply.Balance})
 			return
 		}
@@ -305,6 +306,7 @@ func (o *opener) completeOrder(order *chainOrder, commitment *payword.Commitment
 		payer.setRefusal(refusal)
 		return
 	}
+	o.env.generation = commitment.Terms.Chain.Generation
 	event.Terms, event.First, o.env.pairing.hasCommitment = commitment.Terms, !o.env.pairing.hasCommitment, true
 	queueCallback(o.env, o.env.config.Observer.Open, event)
 	payer.setRefusal(nil)

@@ -103,7 +103,7 @@ func (r *redeemer) isFull() bool { return len(r.claims) >= maxClaims }
 // addEarnedClaim makes added, a zero value, the claim on a chain that pays this process.
 func (r *redeemer) addEarnedClaim(added *claim, commitment *payword.Commitment) {
 	added.redemption = payword.Redemption{Terms: commitment.Terms, Anchor: commitment.Anchor, Token: commitment.Anchor.Token}
-	added.explainedEarnings = r.env.balance.Earned
+	added.explainedEarnings, added.initialEarnings, added.generation = r.env.balance.Earned, r.env.balance.Earned, r.env.generation
 	r.claims = append(r.claims, added)
 }
 
@@ -120,7 +120,7 @@ func (r *redeemer) addStoredClaims(stored []storedClaim, account payword.Account
 	for _, entry := range stored {
 		added := &claim{
 			redemption: entry.redemption, source: SourcePayer, isStored: true, sentEarlier: entry.sent, explainedEarnings: entry.explainedEarnings,
-			acknowledgedIndex: entry.redemption.Anchor.Index, unsentSince: now,
+			generation: entry.generation, acknowledgedIndex: entry.redemption.Anchor.Index, unsentSince: now,
 		}
 		if entry.redemption.Terms.Payee.Account == account {
 			added.source = SourceWallet
@@ -134,7 +134,7 @@ func (r *redeemer) addStoredClaims(stored []storedClaim, account payword.Account
 func (r *redeemer) listStoredClaims() (stored []storedClaim) {
 	for _, claim := range r.claims {
 		if claim.countUnredeemed() > 0 || claim.redemption.Final {
-			stored = append(stored, storedClaim{claim.redemption, claim.sentEarlier || claim.isAwaitingReply(), claim.explainedEarnings})
+			stored = append(stored, storedClaim{claim.redemption, claim.sentEarlier || claim.isAwaitingReply(), claim.explainedEarnings, claim.generation})
 		}
 	}
 	return stored

@@ -74,8 +74,64 @@ func TestEarningsThatARestoreTookBackHideNoLaterCredit(t *testing.T) {
 	})
 }
 
-// The same, but no reply shows the lower earnings. The ledger's answer is then that for 2 credited tokens without a restore.
+// The same, but no reply shows the lower earnings. Only the generation tells that from 2 credited tokens without a restore.
 func TestCreditedTokensAreNotLostAfterAnUnseenRestore(t *testing.T) {
+	for _, generation := range []uint16{0, 3} {
+		for _, code := range []Code{CodeExpired, protocol.CodeChainLost} {
+			for restoreCount, expectedLostCount := range []int64{3, 0} {
+				t.Run(fmt.Sprintf("generation=%d/%v/restores=%d", generation, code, restoreCount), func(t *testing.T) {
+					runSimulated(t, func(t *testing.T, f *fixture) {
+						f.Generation = generation
+						wallet := f.earnBeforeRestore()
+						f.Update(func() { f.Generation += uint16(restoreCount) })
+						stats := f.redeemAfterRestore(wallet, code, 20-3+5)
+						testutil.RequireEqual(t, "TokensLost", stats.TokensLost, expectedLostCount)
+						testutil.RequireEqual(t, "TokensUnknown", stats.TokensUnknown, 5-expectedLostCount)
+					})
+				})
+			}
+		}
+	}
+}
+
+// The uploader has been credited 20 tokens, holds 5 on a second chain, and is then credited 3 on the first.
+func TestRunningClientChecksTheGenerationBeforeALoss(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		code                           Code
+		refusal                        *Error
+		earnedCount, expectedLostCount int64
+	}{
+		"the restore has kept the 5 in place of the 3": {protocol.CodeChainLost, nil, 25, 0},
+		"the restore has kept all but the 5":           {protocol.CodeChainLost, nil, 23, 2},
+		"the restore has closed the chain":             {CodeAlreadyFinal, nil, 25, 0},
+		"the first check is not answered":              {CodeExpired, protocol.NewError(CodeUnavailable), 25, 0},
+		"the check is refused":                         {CodeExpired, protocol.NewError(protocol.CodeForbidden), 25, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulated(t, func(t *testing.T, f *fixture) {
+				downloader, uploader := f.startClient("downloader"), f.startClient("uploader")
+				credited := f.startPair(downloader, uploader)
+				credited.transferChunks(20)
+				testutil.RequireNoError(t, uploader.Flush(t.Context()))
+				refused := f.startPair(downloader, uploader)
+				credited.transferChunks(3)
+				testutil.RequireNoError(t, uploader.Flush(t.Context()))
+				refused.transferChunks(5)
+				f.Update(func() {
+					f.Generation, f.FindBalance(deriveAccount("uploader")).Earned = 1, testCase.earnedCount*tokenEarning
+					f.RefuseRedemption = func() Code { return testCase.code }
+				})
+				f.interceptNext(1, protocol.TypeStartSession, testCase.refusal, false)
+				requireError(t, uploader.Flush(t.Context()), ErrEarningsUnknown)
+				testutil.RequireEqual(t, "TokensLost", uploader.Stats().TokensLost, testCase.expectedLostCount)
+				testutil.RequireEqual(t, "TokensUnknown", uploader.Stats().TokensUnknown, 5-testCase.expectedLostCount)
+			})
+		})
+	}
+}
+
+// A second restore from another copy of the archive can start the generation that the client already knows.
+func TestCreditedTokensAreNotLostAfterARepeatedGeneration(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		var violation error
 		if stats := f.redeemAfterRestore(f.earnBeforeRestore(), CodeExpired, 20-3+5); stats.TokensLost > 0 {

@@ -53,7 +53,7 @@ func (r *redeemer) submitClaims(claims []*claim, now time.Time) {
 		submissions[index] = submission{claim, &redeem.Redemptions[index], findEarliest(r.findClaimDeadline(claim), now), claim.newestTokenAt}
 	}
 	reply, heldClaims, earlierReplyCount := new(protocol.Redeemed), slices.Clone(r.claims), r.balanceReplyCount
-	pending := r.env.requests.startRequest(now, redeem, reply, func(timing Timing, refusal *Error) {
+	complete := func(timing Timing, refusal *Error) {
 		if refusal == nil && len(reply.Results) != len(submissions) {
 			refusal = protocol.Errorf(CodeUnknown, "the reply has %d results for %d redemptions", len(reply.Results), len(submissions))
 		}
@@ -81,6 +81,13 @@ func (r *redeemer) submitClaims(claims []*claim, now time.Time) {
 		if refusal == nil && reply.HasBalance {
 			r.forgetRolledBackEarnings(heldClaims, reply.Balance.Earned, timing.DoneAt)
 			r.env.recordBalance(BalanceEvent{Timing: timing, Balance: reply.Balance})
+		}
+	}
+	pending := r.env.requests.startRequest(now, redeem, reply, func(timing Timing, refusal *Error) {
+		if refusal == nil && len(reply.Results) == len(claims) && needsGeneration(claims, reply.Results) {
+			r.checkGeneration(claims, reply.Results, timing, complete)
+		} else {
+			complete(timing, refusal)
 		}
 	})
 	for _, claim := range claims {

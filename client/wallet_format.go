@@ -25,7 +25,7 @@ var (
 //	magic     8 bytes
 //	version   2 bytes
 //	contents  see walletContents.Transcode; version 1 lacks conditional spends and the flags of
-//	          claims, versions 1 and 2 lack the bill period, and 1 to 3 the explained earnings
+//	          claims, versions 1 and 2 lack the bill period, and 1 to 3 the explained earnings and the generation
 //	checksum  4 bytes, CRC-32 (IEEE) of all preceding bytes
 const (
 	walletMagic        = "CPWALLET"
@@ -52,6 +52,30 @@ type storedClaim struct {
 	sent bool
 	// explainedEarnings is that of the claim. 0 is always valid.
 	explainedEarnings int64
+	// generation is that of the claim. 0 is always valid.
+	generation uint16
+}
+
+// The flags of a storedClaim. With flagGeneration, which needs version 4, the generation follows them.
+const (
+	flagSent = 1 << iota
+	flagGeneration
+)
+
+func (s *storedClaim) transcodeFlags(c *codec.Codec, version uint16) {
+	var flags uint8
+	if s.sent {
+		flags = flagSent
+	}
+	if s.generation != 0 && version >= 4 {
+		flags |= flagGeneration
+	}
+	if c.Uint8(&flags); flags > flagSent|flagGeneration {
+		c.Fail(fmt.Errorf("%w: claim flags %d", codec.ErrInvalid, flags))
+	}
+	if s.sent = flags&flagSent != 0; flags&flagGeneration != 0 {
+		c.Uint16(&s.generation)
+	}
 }
 
 // selectWalletVersion returns the version in which to store claims. A wallet that version 3 can hold stays
@@ -81,7 +105,7 @@ func (w *walletContents) Transcode(c *codec.Codec) {
 		c.Array(redemption.Token[:])
 		if w.version >= 2 {
 			c.Bool(&redemption.Final)
-			c.Bool(&w.claims[index].sent)
+			w.claims[index].transcodeFlags(c, w.version)
 		}
 		if w.version >= 4 {
 			c.Int64(&w.claims[index].explainedEarnings)

@@ -15,9 +15,17 @@ and lost if they exceed all earnings. They are not simply lost, because a restor
 **In a running client.** A model gave a second lead, which was reproduced only in a simulation. The client compared with the highest `Balance.Earned` of its lifetime, so after a restore it called lost tokens unknown.
 That maximum is needed only for replies that overtake each other, and now starts again at each reply that none has overtaken. `TestRunningClientReportsALossAfterARestore` fails without that.
 
-**What remains.** If no reply shows the lower earnings, 3 tokens taken back and 5 credited look exactly like 2 credited, so 3 are called lost when their chain expires. The replies of both histories are equal, so no rule in the client can
-tell them apart. That needs the generation of the payee's shard in the reply and in the wallet, and clients of 0.4.0 cannot decode a longer reply. Calling every such token unknown would undo K3.
+**A restore that no reply shows.** If no reply shows the lower earnings, 3 tokens taken back and 5 credited look exactly like 2 credited, so 3 were called lost when their chain expired. That was first thought to need a longer reply, which
+clients of 0.4.0 cannot decode. But `StartSession` and the terms of the client's own chains already show the generation of its shard, and every payee has received one of them. Each claim now keeps that generation, also in the wallet.
+Before the client calls tokens lost on the strength of earlier credit, it starts a session and compares. After a change, it disregards that credit. For `chain_lost` it keeps the earnings from before the chain was accepted,
+if the same process accepted it: a lost chain has only credit from before the restore, and earlier credit survives with it.
+
+This costs one `StartSession` for each reply with such a refusal, and 2 bytes for each stored claim on a shard that has been restored. Tokens that were held across a restore are more often unknown where they were lost. The web download grew by 1.6 KB with gzip.
+
+**What remains.** Two restores from different copies of an archive can start the same generation, and no reply to a viewer shows which of them it is in. An override of the payer's shard after a loss in the payee's can also break the rule for `chain_lost`.
+Calling every such token unknown would undo K3.
 
 **Tests.** `TestWalletReportsTheOutcomeOfARestore` fails in both forms without the fix. `TestOutcomeOfTokensAfterARestore` and `TestEarningsThatARestoreTookBackHideNoLaterCredit` cover the arithmetic.
-`TestCreditedTokensAreNotLostAfterAnUnseenRestore` is an expected failure.
+`TestCreditedTokensAreNotLostAfterAnUnseenRestore`, `TestRunningClientChecksTheGenerationBeforeALoss` and, on real processes, `TestTokensThatARestoreHasKeptAreNotLost` fail without the comparison of generations.
+`TestCreditedTokensAreNotLostAfterARepeatedGeneration` is an expected failure.
 `TestOvertakenReplyDoesNotLowerTheEarnings` delivers two replies in reverse order, and fails if the client does not keep the higher `Balance.Earned`.

@@ -46,6 +46,8 @@ type Service struct {
 	Entitlement payword.Entitlement
 	// ChainPrice, unless it is 0, replaces Price in the terms of new chains. Balances still move by Price.
 	ChainPrice uint32
+	// Generation is that of new sessions and chains.
+	Generation uint16
 	// Candidates, if set, is the reply to FindPeers.
 	Candidates []protocol.Candidate
 	// Tracker, if set, receives the announcements and replaces Candidates at each search.
@@ -275,7 +277,7 @@ func (c *Conn) applyMessage(message protocol.RawMessage) protocol.Message {
 		return balance
 	case protocol.TypeStartSession:
 		s.sessionCount++
-		id := payword.SessionID{Number: s.sessionCount}
+		id := payword.SessionID{Generation: s.Generation, Number: s.sessionCount}
 		s.Sessions[id] = new(Session)
 		return &protocol.SessionStarted{Session: id, Balance: *balance}
 	case protocol.TypeOpen:
@@ -356,7 +358,7 @@ func (s *Service) applyOpen(payer payword.AccountID, open *protocol.Open) protoc
 		balance.Allowance -= length * Price
 		balance.Escrow += length * Price
 		terms := payword.Terms{
-			Chain: payword.ChainID{Sequence: uint64(len(s.Chains))}, Salt: payword.DeriveSalt(open.Session, open.Sequence, uint8(position)),
+			Chain: payword.ChainID{Generation: s.Generation, Sequence: uint64(len(s.Chains))}, Salt: payword.DeriveSalt(open.Session, open.Sequence, uint8(position)),
 			Length: uint16(length), Price: cmp.Or(s.ChainPrice, Price), Fee: Fee, Class: payword.Allowance, Payer: payer, Payee: request.Payee, KeyID: 1,
 		}
 		s.Chains = append(s.Chains, &Chain{Terms: terms})

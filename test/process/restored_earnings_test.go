@@ -1,6 +1,7 @@
 package process_test
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"testing"
@@ -64,5 +65,56 @@ func TestWalletReportsTheOutcomeOfARestore(t *testing.T) {
 				t.Errorf("the ledger has credited %d, but Flush returned %v with %d tokens lost and %d unknown", earned, err, stats.TokensLost, stats.TokensUnknown)
 			}
 		})
+	}
+}
+
+// A payer has its 5 tokens credited. The payee is credited 3 on another chain, and then accepts the 5. The restore
+// keeps only the 5, so the earnings look like the 3 and 2 of the 5.
+func TestTokensThatARestoreHasKeptAreNotLost(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t)
+	findShard := func(subject string) any { return testutil.Must(h.admin.GetAccount(h.ctx, subject)).Shard }
+	payer := h.connectDevice(h.createAccount(payword.Allowance, ampleFunds), 0)
+	subject := payer.subject
+	for findShard(subject) == findShard(payer.subject) {
+		subject = h.createAccount(payword.Cash, 0)
+	}
+	h.requireOutput("backup", true, "Archived")
+	earlierArchive, shardPath := t.TempDir(), fmt.Sprintf("archive/shard-%04d", findShard(payer.subject))
+	copyPaths(t, earlierArchive, os.DirFS(h.Config.Directory), shardPath)
+
+	wallet := new(client.MemoryStore)
+	useWallet := func(settings *client.Config) { settings.Wallet = wallet }
+	payee := h.connectDevice(subject, 0, useWallet)
+	revealTokens := func(tokenCount int) (*client.Payer, *client.Payee, client.Payment) {
+		paying, earning := payer.NewPayer(client.Candidate{Handle: payee.Handle()}, nil), payee.NewPayee(payer.Account())
+		var commitments []*payword.Commitment
+		h.waitUntil("the chain is open", func() bool { commitments = paying.TakeCommitments(); return len(commitments) > 0 })
+		testutil.RequireNoError(t, earning.AcceptCommitment(commitments[0]))
+		return paying, earning, testutil.Must(paying.Pay(tokenCount * payword.ChunkSize))[0]
+	}
+	paying, keptPayee, keptPayment := revealTokens(5)
+	paying.Abandon()
+	testutil.RequireNoError(t, payer.Flush(h.ctx))
+	keptEarnings := testutil.Must(h.admin.GetBalances(h.ctx, []string{subject}))[0].Earned
+	h.requireOutput("backup", true, "Archived")
+	_, earning, payment := revealTokens(3)
+	testutil.Must(earning.AcceptPayment(payment))
+	testutil.RequireNoError(t, payee.Flush(h.ctx))
+	h.applyToBrokers(h.Kill)
+	testutil.Must(keptPayee.AcceptPayment(keptPayment))
+	ended, cancel := context.WithCancel(h.ctx)
+	cancel()
+	_ = payee.Close(ended) // It only saves the wallet.
+
+	copyPaths(t, h.Config.Directory, os.DirFS(earlierArchive), shardPath)
+	h.applyToBrokers(h.WipeDisk)
+	h.requireOutput("restore --accept-data-loss", true, "Restored")
+	h.restartBrokers()
+	payee = h.connectDevice(subject, 0, useWallet)
+	err, stats := payee.Flush(h.ctx), payee.Stats()
+	testutil.RequireEqual(t, "earnings", h.readBalance(payee).Earned, keptEarnings)
+	if stats.TokensLost != 0 || stats.TokensUnknown != 5 {
+		t.Errorf("Flush returned %v with %d tokens lost and %d unknown, expected the 5 credited ones as unknown", err, stats.TokensLost, stats.TokensUnknown)
 	}
 }
