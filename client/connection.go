@@ -77,8 +77,9 @@ type connection struct {
 	replacer  replacer
 	// link is nil between connections.
 	link *link
-	// cancelDial is nil unless maintainLink is dialing.
-	cancelDial context.CancelFunc
+	// cancelDial and pendingDial are nil unless maintainLink is dialing.
+	cancelDial  context.CancelFunc
+	pendingDial *dialAttempt
 	// loginFailoverAt is when that dial and its login count as failing, or zero.
 	loginFailoverAt time.Time
 	// lastErr is why the last attempt failed, or nil after a login.
@@ -194,7 +195,7 @@ func (n *connection) connect(attempt *dialAttempt) *link {
 	attempt.timeout = n.dialPacer.findDialTimeout(len(n.gateways.listAddresses()))
 	ctx, cancel := context.WithTimeout(n.env.lifetime, attempt.timeout)
 	defer cancel()
-	if n.cancelDial = cancel; n.dialPacer.allowsFallback() {
+	if n.cancelDial, n.pendingDial = cancel, attempt; n.dialPacer.allowsFallback() {
 		n.loginFailoverAt = attempt.startedAt.Add(loginFailoverDelay)
 		n.env.scheduleAt(n.loginFailoverAt, attempt.startedAt)
 	}
@@ -206,7 +207,7 @@ func (n *connection) connect(attempt *dialAttempt) *link {
 		}
 		return n.startLink(opened)
 	})
-	if n.cancelDial = nil; err != nil {
+	if n.cancelDial, n.pendingDial = nil, nil; err != nil {
 		n.lastErr = err
 	}
 	return opened

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/novellastream/chunkpay/protocol"
@@ -24,8 +25,10 @@ type dialAttempt struct {
 	// TLSDialer uses it and tcpTimeout, and leaves the address that has accepted in address.
 	address, fallbackAddress string
 	tcpTimeout               time.Duration
-	// A TLSDialer tries linkHost, that of the failing link, last, and sets host to the one that has accepted, or else to the last that it has tried.
+	// A TLSDialer tries linkHost, that of the failing link or dial, last, and sets host to the one that has accepted, or else to the last that it has tried.
 	linkHost, host string
+	// handshakeHost is host once that has accepted. Other goroutines may read it during the dial.
+	handshakeHost atomic.Value
 	// timeout limits the dial and its login.
 	timeout   time.Duration
 	startedAt time.Time

@@ -149,6 +149,8 @@ func (n *connection) replaceLink(ctx context.Context, checksLedger bool) time.Du
 	attempt := &dialAttempt{tcpTimeout: singleSYNTimeout}
 	if n.link != nil {
 		attempt.linkHost = n.link.host
+	} else if n.pendingDial != nil {
+		attempt.linkHost, _ = n.pendingDial.handshakeHost.Load().(string)
 	}
 	opened, err := n.openVerifiedLink(ctx, attempt, checksLedger)
 	if err == nil && checksLedger {

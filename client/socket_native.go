@@ -90,7 +90,8 @@ func (d *TLSDialer) connectAny(ctx context.Context, attempt *dialAttempt) dialRe
 	fallbackResult := make(chan dialResult)
 	timer := time.AfterFunc(fallbackDelay, func() {
 		fallback := d.connectFallback(ctx, attempt)
-		if fallback.err == nil {
+		// The kernel of a hung host accepts at once, so the failing host serves only if the other does not accept.
+		if fallback.err == nil && fallback.host != attempt.linkHost {
 			cancel()
 		}
 		fallbackResult <- fallback

@@ -96,3 +96,48 @@ func TestSpeculativeDialsToTheOnlyHostBackOffInFull(t *testing.T) {
 		})
 	}
 }
+
+// The kernel of a hung host accepts at once, and so sooner than a working host that is distant.
+func TestSpeculativeDialPrefersADistantHostToTheHungOne(t *testing.T) {
+	for name, config := range map[string]Config{"one name": {Address: "pool:1"}, "two names": {Address: "hung:1", Directory: StaticGateways("hung:1", "distant:1")}} {
+		synctest.Test(t, func(t *testing.T) {
+			handshakeHosts := make(chan string, 8)
+			config.Login, config.Dialer = StaticLogin("token"), &TLSDialer{
+				LookupHost: func(_ context.Context, name string) ([]string, error) {
+					if name == "pool" {
+						return []string{"hung", "distant"}, nil
+					}
+					return []string{name}, nil
+				},
+				DialTCP: func(ctx context.Context, _, host string) (net.Conn, error) {
+					if err := sleep.For(ctx, map[string]time.Duration{"distant:1": 2 * fallbackDelay}[host]); err != nil {
+						return nil, err
+					}
+					socket, server := net.Pipe()
+					go func() {
+						if _, err := server.Read(make([]byte, 1)); err == nil {
+							handshakeHosts <- host
+						}
+					}()
+					return socket, nil
+				},
+			}
+			client := testutil.Must(New(config))
+			defer client.Abort()
+			testutil.RequireEqual(t, name+": host of the first handshake", <-handshakeHosts, "hung:1")
+			testutil.RequireEqual(t, name+": host of the second handshake", <-handshakeHosts, "distant:1")
+		})
+	}
+}
+
+func TestSpeculativeDialReturnsToTheHostOfTheLinkIfTheOtherIsSilent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dialer := &TLSDialer{DialTCP: func(ctx context.Context, _, host string) (net.Conn, error) {
+			socket, _ := net.Pipe()
+			return socket, sleep.For(ctx, map[string]time.Duration{"silent": time.Hour}[host])
+		}}
+		result := dialer.connectAny(t.Context(), &dialAttempt{address: "silent", fallbackAddress: "link", linkHost: "link", tcpTimeout: singleSYNTimeout})
+		testutil.RequireNoError(t, result.err)
+		testutil.RequireEqual(t, "host", result.host, "link")
+	})
+}

@@ -67,6 +67,7 @@ func dialGateway(ctx context.Context, dialer Dialer, attempt *dialAttempt) (_ Co
 	}
 	tlsDialer.recordHost(dialed.host) // A later dial prefers even a fallback that has lost.
 	attempt.address, attempt.host, attempt.isAccepted = dialed.address, dialed.host, true
+	attempt.handshakeHost.Store(dialed.host)
 	return tlsDialer.startTLS(ctx, dialed.socket, dialed.address)
 }
 
