@@ -10,7 +10,7 @@ That first fix let a former leader's page win if it arrived last with a later da
 which is meant for a rollback of all disks. This case was found by reading, and shown only in the test.
 A tester (a model) then rolled all disks back within those 30 s, and the gateways ignored a freeze for good. A new leader now sends its pages once more after 35 s, with the date at which that was due,
 which delays such a freeze by that long at most. `TestFreezeAfterAQuickRollbackReachesTheGateway` failed before that.
-Dated when it was sent, the repeat of a paused leader undid a freeze, as a reviewer (a model) showed with `TestLeaderThatResumesAfterItsRepeatWasDueUndoesNoFreeze`.
+Dated when it was sent, the repeat of a paused leader undid a freeze, as a reviewer (a model) showed with `TestLeaderThatResumesAfterItsRepeatWasDueUndoesNoFreeze`. [K259](K259-resumed-leader-undoes-a-freeze.md) closed the rest of that window.
 
 **Cost.** One more message of about 40 bytes for each page.
 
@@ -18,3 +18,5 @@ Dated when it was sent, the repeat of a paused leader undid a freeze, as a revie
 
 **What remains.** A former leader's page that arrives last still wins if its clock is over 30 s ahead, which looks like a rollback. Pages are dated by the agreed time where there is one, so that leader's clock
 must also be unconfirmed. `TestPageOfAFormerLeaderWithAFarLaterDateIsIgnored` is expected to fail.
+Letting the position alone decide within a generation was tried. That test then passed, but the tests of a rollback failed, with the freeze ignored. A gateway receives the same two pages in both cases, so no rule of its own can serve both.
+A broker cannot close the gap either, since it can be paused between a check of its leadership and the write of a page.

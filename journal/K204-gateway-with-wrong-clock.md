@@ -17,6 +17,8 @@ So logins expire by the time that has not jumped, and by the earlier one if they
 A gateway that started while its clock or that of most brokers was behind then accepted logins that had expired within that error. The issuer's clock is a third opinion, and the one that defines an expiry.
 So while the two times differ, the `iat` of a valid token that lies between them is a lower bound on the time, and `chunkpay login-token` now sets that claim. The bound lapses 10 minutes after the last recent token, because one token from a second issuing host that is ahead too would otherwise refuse all others for good.
 That is the cost of this step, which a tester (a model) confirmed: with a gateway 1 h ahead, one token that was dated 10 minutes ahead had new tokens refused as expired. It takes two wrong clocks, whereas the bug took one.
+No rule can avoid both. That gateway sees the same clocks and tokens as a correct one whose brokers are 1 h behind, for which the first token is 50 minutes old and the others have really expired.
+`TestTokenFromAnIssuerThatIsAheadTooExpiresNoValidLogin` shows this cost, and is expected to fail.
 
 **What remains,** as an expected failure. Without a recent `iat`, such a gateway still accepts those logins. No fix is possible there: a slow gateway with an expired token sees exactly what a correct one sees with a valid token while the brokers are ahead, and refusing would then lock everybody out.
 

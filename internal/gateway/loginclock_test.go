@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -88,5 +89,19 @@ func TestTokenFromTheFutureMovesTheLoginTimeOnlyWithinLimits(t *testing.T) {
 		clock.recordReference()
 		time.Sleep(issueTimeMemory)
 		requireOffset("offset without a further one", 0)
+	})
+}
+
+func TestTokenFromAnIssuerThatIsAheadTooExpiresNoValidLogin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		clock := &loginClock{Clock: clusterclock.New(func() time.Time { return time.Now().Add(time.Hour) })}
+		clock.RecordOffsets([]time.Duration{-time.Hour, -time.Hour}, 2, 3)
+		testutil.RequireEqual(t, "offset before that token", time.Until(clock.readExpiryTime()), 0)
+		clock.recordIssueTime(time.Now().Add(10 * time.Minute))
+		var violation error
+		if offset := time.Until(clock.readExpiryTime()); offset > 0 {
+			violation = fmt.Errorf("logins expire %v early", offset)
+		}
+		testutil.ExpectBug(t, "K204", violation)
 	})
 }
