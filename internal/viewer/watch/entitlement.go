@@ -27,8 +27,11 @@ const (
 )
 
 const (
-	// entitlementReadInterval is the least time between two reads from the ledger.
+	// entitlementReadInterval is the least time between two background reads from the ledger.
 	entitlementReadInterval = 10 * time.Second
+	// maxRefusalAge is how long after the end of a read its result may lock a rendition. It lets the
+	// renditions and segments of one playlist share a read.
+	maxRefusalAge = 200 * time.Millisecond
 	// renewalMargin is how long before its expiry an entitlement in use is read again.
 	renewalMargin = 30 * time.Second
 	// entitlementWaitTimeout is how long after its start a read may delay the player.
@@ -47,6 +50,7 @@ type entitlementHolder struct {
 	// readStartedAt is zero before the first read. readDone is closed at the end of that read, and then nil.
 	readStartedAt time.Time
 	readDone      chan struct{}
+	readEndedAt   time.Time
 	hasRead       bool
 }
 
@@ -93,6 +97,19 @@ func (v *Viewer) getEntitlement(ctx context.Context) *payword.Entitlement {
 	return h.current
 }
 
+// lacksEntitlement reports whether premium renditions are locked. A player keeps that answer for its whole
+// playback, so it follows a new read, which shows a purchase by another process or device.
+func (v *Viewer) lacksEntitlement(ctx context.Context) bool {
+	h := v.entitlements
+	h.mutex.Lock()
+	isStale := !h.isValidLocked(time.Now()) && time.Since(h.readEndedAt) > maxRefusalAge
+	h.mutex.Unlock()
+	if isStale {
+		v.waitForEntitlementRead(ctx, 0)
+	}
+	return v.getEntitlement(ctx) == nil
+}
+
 func (h *entitlementHolder) isValidLocked(now time.Time) bool {
 	return h.current != nil && (h.isConfirmed || now.Unix() < h.current.ExpiresAt)
 }
@@ -112,7 +129,7 @@ func (v *Viewer) startEntitlementRead(minInterval time.Duration) {
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
 		close(h.readDone)
-		h.readDone, h.hasRead = nil, true
+		h.readDone, h.readEndedAt, h.hasRead = nil, time.Now(), true
 		switch isCurrent := h.current == nil || h.current.ExpiresAt <= state.ExpiresAt; {
 		case err == nil && isCurrent && state.Entitlement.ExpiresAt != 0:
 			// At an equal expiry, it replaces one whose key has been retired.
@@ -143,7 +160,7 @@ func (v *Viewer) waitForEntitlementRead(ctx context.Context, minInterval time.Du
 // isLocked reports whether name is a premium rendition that the viewer may not play.
 func (v *Viewer) isLocked(ctx context.Context, name string) bool {
 	return slices.ContainsFunc(v.Title.Tracks(), func(track manifest.Track) bool { return track.Premium && track.Name == name }) &&
-		v.getEntitlement(ctx) == nil
+		v.lacksEntitlement(ctx)
 }
 
 // findLockedRepresentations returns whether each Representation of an MPD is locked. A stitcher
@@ -184,7 +201,7 @@ func (v *Viewer) checkStitchedRendition(served *servedPlaylist) error {
 func (v *Viewer) isLockedFile(ctx context.Context, titlePath string) (isLocked bool, err error) {
 	err = retryWhileUnavailable(ctx, outageTimeout, func() error {
 		isPremium, err := v.Title.IsPremiumFile(ctx, titlePath)
-		isLocked = isPremium && v.getEntitlement(ctx) == nil
+		isLocked = isPremium && v.lacksEntitlement(ctx)
 		return err
 	})
 	return isLocked, err

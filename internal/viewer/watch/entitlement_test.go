@@ -62,3 +62,14 @@ func TestEntitlementOfARetiredKeyIsReplaced(t *testing.T) {
 		return body == "premium"
 	})
 }
+
+func TestFirstRequestAfterAPurchaseElsewhereGetsPremium(t *testing.T) {
+	t.Parallel()
+	service := fakeservice.New()
+	service.ReplyDelay = 50 * time.Millisecond
+	baseURL := startEntitledViewer(t, service)
+	requireStatus(t, baseURL+"/hd.m3u8", http.StatusForbidden)
+	service.Update(func() { service.Entitlement = payword.Entitlement{ExpiresAt: time.Now().Add(time.Hour).Unix()} })
+	time.Sleep(time.Second)
+	requirePlayback(t, baseURL+"/hd.m3u8", "premium")
+}
