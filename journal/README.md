@@ -405,3 +405,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K257: disks that an override had given up acknowledged a deposit, which was then lost](K257-disks-return-after-an-override.md)
 - [K259: a leader that resumed after a pause undid a freeze at the gateways](K259-resumed-leader-undoes-a-freeze.md)
 - [K264: a native client's second dial returned to the hung gateway](K264-fallback-returns-to-hung-gateway.md)
+- [K268: `watch` missed a purchase that was made after its start](K268-purchase-after-the-start.md)
+- [K269: `publish` locked an intro that a free rendition also lists](K269-shared-intro-becomes-premium.md)

@@ -151,9 +151,9 @@ type premiumLabel struct {
 
 // mergeEntries leaves each file to the first entry that lists it, so that viewers
 // of HLS and of DASH exchange the same chunks. Two renditions with mostly the same
-// files are both premium if either is.
+// files are both premium if either is, unless a free one has as many of them, as with a shared intro.
 func (l *Layout) mergeEntries() (labels []premiumLabel) {
-	listers, twins := map[string][]*trackLayout{}, map[*trackLayout]*trackLayout{}
+	listers, twins := map[string][]*trackLayout{}, map[*trackLayout][]*trackLayout{}
 	for _, track := range l.tracks {
 		sharedCounts, spanCount := map[*trackLayout]int{}, len(track.spans)
 		track.spans = slices.DeleteFunc(track.spans, func(listed span) bool {
@@ -171,13 +171,15 @@ func (l *Layout) mergeEntries() (labels []premiumLabel) {
 		})
 		closest := slices.MaxFunc(l.tracks, func(a, b *trackLayout) int { return cmp.Compare(sharedCounts[a], sharedCounts[b]) })
 		if 2*sharedCounts[closest] > spanCount || len(track.spans) == 0 {
-			twins[track], closest.premium = closest, closest.premium || track.premium
+			twins[track] = slices.DeleteFunc(slices.Clone(l.tracks), func(other *trackLayout) bool { return sharedCounts[other] < sharedCounts[closest] })
+			closest.premium = closest.premium || track.premium
 		}
 	}
 	l.tracks = slices.DeleteFunc(l.tracks, func(track *trackLayout) bool {
-		if twin := twins[track]; twin != nil && twin.premium {
+		hasFreeTwin := slices.ContainsFunc(twins[track], func(twin *trackLayout) bool { return !twin.premium })
+		if len(twins[track]) > 0 && (track.premium || !hasFreeTwin) {
 			if track.premium = true; len(track.spans) == 0 {
-				labels = append(labels, premiumLabel{track.name, twin})
+				labels = append(labels, premiumLabel{track.name, twins[track][0]})
 			}
 		}
 		return len(track.spans) == 0

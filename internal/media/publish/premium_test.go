@@ -105,3 +105,31 @@ func TestPartsOfAPremiumRenditionArePremium(t *testing.T) {
 		testutil.RequireEqual(t, path+" is premium", testutil.Must(title.IsPremiumFile(t.Context(), path)), path[0] == 'h')
 	}
 }
+
+func TestPeriodThatAFreeRenditionAlsoListsIsFree(t *testing.T) {
+	for _, variants := range [][]any{{"hd", "sd"}, {"sd", "hd"}} {
+		for _, premium := range []string{"hd.m3u8", "a.mpd#hd"} {
+			title := signTitle(t, map[string]string{
+				"master.m3u8": fmt.Sprintf("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\n%s.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=1\n%s.m3u8\n", variants...),
+				"sd.m3u8":     formatMedia("#EXTINF:2,", "intro", "#EXTINF:2,", "sd"),
+				"hd.m3u8":     formatMedia("#EXTINF:2,", "intro", "#EXTINF:2,", "hd"),
+				"a.mpd": `<MPD><Period duration="PT2S"><AdaptationSet><Representation id="intro"><BaseURL>intro</BaseURL></Representation></AdaptationSet></Period>
+					<Period duration="PT2S"><AdaptationSet><Representation id="sd"><BaseURL>sd</BaseURL></Representation>
+					<Representation id="hd"><BaseURL>hd</BaseURL></Representation></AdaptationSet></Period></MPD>`,
+				"intro": "a", "sd": "b", "hd": "c",
+			}, publish.Options{Premium: []string{premium}})
+			var premiumNames []string
+			for _, track := range title.Tracks() {
+				if track.Premium {
+					premiumNames = append(premiumNames, track.Name)
+				}
+			}
+			if expected := []string{"hd.m3u8", "a.mpd#hd"}; !slices.Equal(premiumNames, expected) {
+				t.Errorf("with the variants %v and premium %s, the premium tracks are %q, expected %q", variants, premium, premiumNames, expected)
+			}
+			for _, path := range []string{"intro", "sd", "hd"} {
+				testutil.RequireEqual(t, path+" is premium", testutil.Must(title.IsPremiumFile(t.Context(), path)), path == "hd")
+			}
+		}
+	}
+}
