@@ -1,13 +1,24 @@
 # K248: a premium ladder below the free one stops viewers without premium
 
-A tester, which is a model, found it in Chromium. **It is fixed only for video.js with HLS.**
+A tester, which is a model, found it in Chromium. **It is fixed for all four players, apart from the three cases below.**
 
-**How it shows.** With free H.264 at 300 and 900 kbit/s and premium VP9 at 210 and 630, Shaka fails with status 403, and video.js stays at 0 s. hls.js plays.
+**How it showed.** With free H.264 at 300 and 900 kbit/s and premium VP9 at 210 and 630, Shaka failed with status 403, and video.js stayed at 0 s. With a premium rendition between two free ones, no player reached the higher.
 
-**Cause.** The lock is one bit rate, the lowest premium one. If that is below every free rendition, the adapters exclude all, and the players fall back to a locked one.
+**Cause.** The lock was one bit rate, the lowest premium one. If that was below every free rendition, the adapters excluded all, and the players fell back to a locked one.
 
-**Fix.** If the limit leaves no playlist, the adapter of video.js locks the premium ones by their URL. It keeps the limit otherwise, since that also covers a steered copy whose URL it does not know.
+**Fix.** The loader reads every rendition of the top playlist into a `Ladder`, and the adapters exclude single renditions. They identify one by its declared bit rate and codec, since Shaka does not tell its URL and steering changes it. An unknown bit rate is still compared with the limit.
 
-**What remains.** No fix was tried for Shaka or for DASH, where the adapters do not have a rendition's URL. Shaka's source shows that its adapter's hook on automatic quality could not fix the tester's case: of two codecs with equal resolution, Shaka keeps only the lower bit rate, before that hook runs. `publish` could refuse such a ladder, but that would not help a published title.
+- hls.js has only a cap. That is now the highest free level, and an automatic choice of a premium level below it is replaced with a free one.
+- Shaka's criteria and its ABR manager get only free variants. Before either runs, Shaka drops all codecs but one for each resolution, so the adapter puts premium streams into groups of their own. That relies on how Shaka 5.3 forms the key of a group. An entitled viewer still gets the premium codec.
+- In dash.js, `maxBitrate` is now above the highest free Representation, and the rules do not see the premium ones below it. The first track of a period is replaced as soon as it is chosen. A first attempt did that at `streamInitialized`, when dash.js had already scheduled a premium segment and then reported it as not available.
+- video.js disables single playlists.
 
-**Tests.** `web/test/premium-layouts.test.js` has the test of the fix. Its three expected failures play the remaining cases in Chromium, so a fix in an adapter would end them.
+Removing the premium renditions from the playlist was rejected without a trial, because a purchase would then need a reload.
+
+**What remains.**
+
+- A free rendition with the bit rate and the codec of a premium one is locked, except in hls.js.
+- Shaka and video.js join the periods of an MPD under one bit rate. So a free Representation above a premium one is unlocked only if every period with premium has its bit rate.
+- If the page's `preferredVideo` names the premium codec, Shaka drops the free one before any hook runs. `streaming.dontChooseCodecs` prevents that, but the adapter would have to set it before the playlist is known, and so for every title.
+
+**Tests.** `web/test/premium-layouts.test.js` plays four such ladders in each player and format, and lets the entitlement end in a premium codec. It and `web/test/renditions.test.js` have an expected failure for each remaining case.

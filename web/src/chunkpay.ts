@@ -10,6 +10,7 @@ import { type CoreSession, type CoreStatus, type CoreSwarm, loadCore } from "./c
 import type { Bytes } from "./crypto.js";
 import { deleteEntitlementCookies, EXPIRY_MARGIN_MS } from "./entitlement.js";
 import { convertError, ManifestUnavailableError } from "./errors.js";
+import type { Ladder, MediaType } from "./ladder.js";
 import { type LoaderHost, TitleLoader } from "./loader.js";
 import { PlaybackMonitor } from "./monitor.js";
 import type { Player, PlayerRequest, PlayerResponse } from "./player.js";
@@ -64,7 +65,7 @@ export class Chunkpay {
   #handover: Promise<unknown> | undefined;
   #player: Player | undefined;
   #monitor: PlaybackMonitor | undefined;
-  #limits: Parameters<Player["limitBitrate"]> = [undefined, undefined];
+  #lockedLadder: Ladder | undefined;
 
   /** Downloads and starts the WebAssembly module ahead of the first title, which then reaches peers sooner. */
   static async preload(wasmUrl?: string | URL): Promise<void> {
@@ -122,7 +123,7 @@ export class Chunkpay {
   }
 
   /**
-   * Follows the play position of `hls`, and keeps its automatic quality below the renditions that are locked.
+   * Follows the play position of `hls`, and keeps its automatic quality from the renditions that are locked.
    * Destroying `hls` closes this object.
    */
   attach(hls: Hls): void {
@@ -172,8 +173,13 @@ export class Chunkpay {
   }
 
   /** Whether a level of hls.js, or any `{ uri }` of a media playlist, is a premium rendition. */
-  isPremium(level: Pick<Level, "uri">): boolean {
-    return this.#loader.isPremiumPlaylist(level.uri);
+  isPremium({ uri, audioGroups = [] }: Pick<Level, "uri"> & Partial<Pick<Level, "audioGroups">>): boolean {
+    return this.#loader.isPremiumPlaylist(uri) || this.ladder.hasOnlyPremiumAudio(audioGroups);
+  }
+
+  /** For an adapter: the renditions of the player's top playlist. */
+  get ladder(): Ladder {
+    return this.#loader.ladder;
   }
 
   /** Reads the account's current balance from the ledger. */
@@ -347,12 +353,11 @@ export class Chunkpay {
   }
 
   #updateBitrateLimit(): void {
-    const { entitlement, premiumBitsPerSecond, premiumAudioBitsPerSecond } = this.#loader;
-    const isEntitled = entitlement.remainingMs > EXPIRY_MARGIN_MS;
-    const findLimit = (rate: number) => (isEntitled || rate === Infinity ? undefined : rate);
-    const [video, audio] = [premiumBitsPerSecond, premiumAudioBitsPerSecond].map(findLimit);
-    if (video !== this.#limits[0] || audio !== this.#limits[1])
-      this.#player?.limitBitrate(...(this.#limits = [video, audio]));
+    const { entitlement, ladder } = this.#loader;
+    const locked = ladder.hasPremium && entitlement.remainingMs <= EXPIRY_MARGIN_MS ? ladder : undefined;
+    if (!this.#player || locked === this.#lockedLadder) return;
+    const getLimit = (type: MediaType) => (locked?.limits[type] === Infinity ? undefined : locked?.limits[type]);
+    this.#player.limitBitrate(getLimit("video"), getLimit("audio"), (this.#lockedLadder = locked));
   }
 
   #runTick(): void {

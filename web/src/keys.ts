@@ -49,7 +49,7 @@ function parseAttributes(line: string): Map<string, string> {
   return attributes;
 }
 
-function getValue(line: string, name: string): string {
+export function getValue(line: string, name: string): string {
   return parseAttributes(line).get(name)?.replace(/"/g, "") ?? "";
 }
 

@@ -7,6 +7,7 @@ import type { Bytes } from "./crypto.js";
 import { EntitlementHolder, EXPIRY_MARGIN_MS } from "./entitlement.js";
 import { convertError, describeUri, ManifestUnavailableError, OriginError } from "./errors.js";
 import { filterResponse } from "./interstitials.js";
+import { Ladder } from "./ladder.js";
 import { listSuffixes, TitleLocations } from "./locations.js";
 import { decodeText, getDirectory, type Manifest, verifyFile } from "./manifest.js";
 import { OriginMeter } from "./meter.js";
@@ -20,7 +21,7 @@ import {
 } from "./player.js";
 import { Publication } from "./publication.js";
 import { checkAdvertRange, checkRewrittenRange } from "./ranges.js";
-import { findPremiumAudioBitrate, findPremiumBitrate, findStitchedPremiumBitrate } from "./renditions.js";
+import { readDashLadder, readHlsLadder, readStitchedLadder } from "./renditions.js";
 import { type Chunks, SegmentAssembler, type SendRequest } from "./segment.js";
 import { StitchedKeys } from "./stitched-keys.js";
 import { Timeline } from "./timeline.js";
@@ -52,10 +53,8 @@ export class TitleLoader {
   readonly entitlement: EntitlementHolder;
   readonly meter = new OriginMeter();
   readonly timeline = new Timeline();
-  /** The lowest declared bit rate of a premium video rendition. */
-  premiumBitsPerSecond = Infinity;
-  /** That of a premium audio Representation above the free ones. */
-  premiumAudioBitsPerSecond = Infinity;
+  /** The renditions of the top playlist, if the title has premium ones. */
+  ladder = new Ladder();
 
   readonly #host: LoaderHost;
   readonly #options: Options;
@@ -97,7 +96,7 @@ export class TitleLoader {
   async #applyManifest(manifest: Manifest, isReplacement: boolean): Promise<void> {
     for (const base of manifest.baseUrls) this.#locations.addBase(new URL(base, this.cdn.titleUrl));
     if (isReplacement) this.#host.handleManifestChange(this.#publication.hasSegment);
-    await this.#findPremiumBitrate(manifest).catch((error: unknown) => this.#host.reportError(error));
+    await this.#readLadder(manifest).catch((error: unknown) => this.#host.reportError(error));
   }
 
   isPremiumPlaylist(url: string): boolean {
@@ -187,7 +186,7 @@ export class TitleLoader {
     });
     if (!this.#hasPlaylist) {
       this.#topPlaylist = { url, response: { ...response, data: response.data.slice(0) } };
-      await this.#retryDuringOutage(request, () => this.#findPremiumBitrate(manifest));
+      await this.#retryDuringOutage(request, () => this.#readLadder(manifest));
       this.#hasPlaylist = true;
     }
     const advertHosts = this.#options.rewrittenPlaylists?.advertHosts;
@@ -231,21 +230,18 @@ export class TitleLoader {
       throw new ChunkpayError("integrity", `${path} was loaded from the directory "${directory}" of another rendition`);
   }
 
-  async #findPremiumBitrate(manifest: Manifest): Promise<void> {
-    const hasLimit = Math.min(this.premiumBitsPerSecond, this.premiumAudioBitsPerSecond) < Infinity;
-    if (!this.#topPlaylist || (!manifest.hasPremiumTrack && !hasLimit)) return;
+  async #readLadder(manifest: Manifest): Promise<void> {
+    if (!this.#topPlaylist || (!manifest.hasPremiumTrack && !this.ladder.hasPremium)) return;
     const { url, response } = this.#topPlaylist;
     const isPremiumRepresentation = (name: string) =>
       this.#locations.listPaths(url).some((path) => manifest.isPremiumTrack(`${path}#${name}`));
     const isPremiumPlaylist = (uri: string) => this.isPremiumPlaylist(new URL(uri, response.url).href);
     const isPremiumFile = (url: URL) => manifest.hasPremiumFile(this.#locations.listPaths(url));
     const text = decodeText(response.data);
-    this.premiumBitsPerSecond =
-      this.#options.rewrittenPlaylists && /^\s*</.test(text)
-        ? await findStitchedPremiumBitrate(text, response.url, isPremiumFile)
-        : findPremiumBitrate(text, isPremiumPlaylist, isPremiumRepresentation);
-    if (!this.#options.rewrittenPlaylists && /^\s*</.test(text))
-      this.premiumAudioBitsPerSecond = findPremiumAudioBitrate(text, isPremiumRepresentation);
+    if (/^\s*#EXTM3U/.test(text)) this.ladder = readHlsLadder(text, isPremiumPlaylist);
+    else if (this.#options.rewrittenPlaylists)
+      this.ladder = await readStitchedLadder(text, response.url, isPremiumFile);
+    else this.ladder = await readDashLadder(text, isPremiumRepresentation);
     this.#host.handleRenditionChange();
   }
 

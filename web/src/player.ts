@@ -1,4 +1,5 @@
 // The interface between the player-neutral core and an adapter.
+import type { Ladder } from "./ladder.js";
 
 /** What the core needs from a player. */
 export interface Player {
@@ -6,9 +7,10 @@ export interface Player {
   /**
    * Keeps automatic quality below the video renditions that declare `lockedBitsPerSecond` or more, or lifts
    * the limit. It is called before the player parses the playlist, and whenever a value changes.
-   * `lockedAudioBitsPerSecond` is the same for the audio Representations of an MPD.
+   * `lockedAudioBitsPerSecond` is the same for the audio Representations of an MPD. A free rendition may be above
+   * a premium one, so a player that can exclude single renditions excludes the premium ones of `lockedLadder` instead.
    */
-  limitBitrate(lockedBitsPerSecond: number | undefined, lockedAudioBitsPerSecond?: number): void;
+  limitBitrate(lockedBitsPerSecond: number | undefined, lockedAudioBitsPerSecond?: number, lockedLadder?: Ladder): void;
 }
 
 /** One HTTP GET request. */

@@ -1,73 +1,114 @@
+// Reads the renditions of a top playlist. It reads no more of either format than a Ladder needs.
+import { getValue } from "./keys.js";
+import { Ladder, type MediaType, type Rendition } from "./ladder.js";
 import { parseXml } from "./xml.js";
 
-/**
- * Returns the bit rate from which the video renditions of a multivariant playlist or an MPD are premium, or
- * Infinity. It reads no more of either format than that.
- */
-export function findPremiumBitrate(
-  text: string,
-  isPremiumPlaylist: (uri: string) => boolean,
-  isPremiumRepresentation: (name: string) => boolean,
-): number {
-  const bitrates: number[] = [];
-  if (/^\s*#EXTM3U/.test(text)) {
-    const variantPattern = /^#EXT-X-STREAM-INF:(.*)(?:\s+#.*)*\s+([^#\s].*)/gm;
-    const variants: { isPremium: boolean; peak: number; average: number }[] = [];
-    for (let match; (match = variantPattern.exec(text));) {
-      const [, attributes = "", uri = ""] = match;
-      const peak = Number(/(?:^|,)\s*BANDWIDTH=(\d+)/.exec(attributes)?.[1] ?? Infinity);
-      const average = Number(/AVERAGE-BANDWIDTH=(\d+)/.exec(attributes)?.[1] ?? peak);
-      variants.push({ isPremium: isPremiumPlaylist(uri.trim()), peak, average });
-    }
-    const lockedPeak = Math.min(...variants.filter(({ isPremium }) => isPremium).map(({ peak }) => peak));
-    const freePeak = Math.max(0, ...variants.map(({ peak }) => peak).filter((peak) => peak < lockedPeak));
-    // Some players use AVERAGE-BANDWIDTH. The others compare it with the peak of a free rendition, which may be higher.
-    for (const { isPremium, peak, average } of variants)
-      if (isPremium) bitrates.push(Math.min(peak, Math.max(average, freePeak + 1)));
-  } else {
-    for (const { isPremium, bitrate } of classifyRepresentations(text, "video", isPremiumRepresentation))
-      if (isPremium) bitrates.push(bitrate);
+/** Returns the ladder of a multivariant playlist. */
+export function readHlsLadder(text: string, isPremiumPlaylist: (uri: string) => boolean): Ladder {
+  /** The URI of the rendition that a player selects first in each audio group. */
+  const audioUris = new Map<string, string>();
+  for (const line of text.match(/^#EXT-X-MEDIA:.*/gm) ?? []) {
+    const group = getValue(line, "GROUP-ID");
+    if (getValue(line, "TYPE") === "AUDIO" && (!audioUris.has(group) || getValue(line, "DEFAULT") === "YES"))
+      audioUris.set(group, getValue(line, "URI"));
   }
-  return Math.min(...bitrates);
+  const premiumAudioGroups = [...audioUris].filter(([, uri]) => uri && isPremiumPlaylist(uri)).map(([group]) => group);
+
+  const variantPattern = /^#EXT-X-STREAM-INF:(.*)(?:\s+#.*)*\s+([^#\s].*)/gm;
+  const variants: { isPremium: boolean; hasPremiumAudio: boolean; peak: number; average: number; codecs: string }[] =
+    [];
+  for (let match; (match = variantPattern.exec(text));) {
+    const [, line = "", uri = ""] = match;
+    const peak = Number(getValue(line, "BANDWIDTH") || Infinity);
+    variants.push({
+      isPremium: isPremiumPlaylist(uri.trim()),
+      hasPremiumAudio: premiumAudioGroups.includes(getValue(line, "AUDIO")),
+      peak,
+      average: Number(getValue(line, "AVERAGE-BANDWIDTH") || peak),
+      codecs: getValue(line, "CODECS"),
+    });
+  }
+  const premiumVariants = variants.filter(({ isPremium }) => isPremium);
+  const lockedPeak = Math.min(...premiumVariants.map(({ peak }) => peak));
+  const freePeak = Math.max(0, ...variants.map(({ peak }) => peak).filter((peak) => peak < lockedPeak));
+  // Some players use AVERAGE-BANDWIDTH. The others compare it with the peak of a free rendition, which may be higher.
+  const limit = Math.min(
+    ...premiumVariants.map(({ peak, average }) => Math.min(peak, Math.max(average, freePeak + 1))),
+  );
+
+  const freeVariants = variants.filter(({ isPremium, hasPremiumAudio }) => !isPremium && !hasPremiumAudio);
+  // Premium audio must lock neither every variant, nor a free one that an adapter cannot tell from this one.
+  const canLock = (peak: number) => freeVariants.length > 0 && !freeVariants.some((free) => free.peak === peak);
+  const renditions = variants.map(({ isPremium, hasPremiumAudio, peak, codecs }) => ({
+    type: "video" as const,
+    bitsPerSecond: peak,
+    codecs,
+    isPremium: isPremium || (hasPremiumAudio && canLock(peak)),
+  }));
+  return new Ladder(
+    "hls",
+    renditions,
+    { video: limit, audio: Infinity },
+    freeVariants.length > 0 ? premiumAudioGroups : [],
+  );
 }
 
-/** Returns the lowest bit rate of a premium audio Representation that exceeds every free one's, or Infinity. */
-export function findPremiumAudioBitrate(text: string, isPremiumRepresentation: (name: string) => boolean): number {
-  const all = classifyRepresentations(text, "audio", isPremiumRepresentation);
-  const freeBitrate = Math.max(0, ...all.filter(({ isPremium }) => !isPremium).map(({ bitrate }) => bitrate));
-  return Math.min(...all.map(({ bitrate }) => bitrate).filter((bitrate) => bitrate > freeBitrate));
-}
-
-function classifyRepresentations(text: string, type: string, isPremiumRepresentation: (name: string) => boolean) {
+/** Returns the ladder of a signed MPD. `isPremiumRepresentation` is given "ID" and "ID period=NUMBER". */
+export function readDashLadder(text: string, isPremiumRepresentation: (name: string) => boolean): Promise<Ladder> {
   const mpd = new DOMParser().parseFromString(text, "application/xml");
   const periods: (Element | null)[] = Array.from(mpd.querySelectorAll("Period"));
-  return listRepresentations(mpd, type).map((element) => {
-    const names = [element.id, `${element.id} period=${periods.indexOf(element.closest("Period")) + 1}`];
-    return { isPremium: names.some(isPremiumRepresentation), bitrate: Number(element.getAttribute("bandwidth")) };
-  });
+  return classifyRepresentations(mpd, (element) =>
+    [element.id, `${element.id} period=${periods.indexOf(element.closest("Period")) + 1}`].some(
+      isPremiumRepresentation,
+    ),
+  );
 }
 
 /**
- * Like {@link findPremiumBitrate}, for an unsigned MPD at `url`. Its adverts reuse the title's IDs and renumber its
- * periods, so a Representation is judged by the files of its segments.
+ * Returns the ladder of an unsigned MPD at `url`. Its adverts reuse the title's IDs and renumber its periods, so a
+ * Representation is judged by the files of its segments.
  */
-export async function findStitchedPremiumBitrate(
+export function readStitchedLadder(
   text: string,
   url: string,
   isPremiumFile: (url: URL) => Promise<boolean>,
-): Promise<number> {
-  const bitrates = listRepresentations(parseXml(text), "video").map(async (element) => {
+): Promise<Ladder> {
+  return classifyRepresentations(parseXml(text), async (element) => {
     let segmentUrls: URL[];
     try {
       segmentUrls = sampleSegmentUrls(element, url);
     } catch {
-      return Infinity; // No player can load it either.
+      return false; // No player can load it either.
     }
-    return (await Promise.all(segmentUrls.map(isPremiumFile))).includes(true)
-      ? Number(element.getAttribute("bandwidth"))
-      : Infinity;
+    return (await Promise.all(segmentUrls.map(isPremiumFile))).includes(true);
   });
-  return Math.min(...(await Promise.all(bitrates)));
+}
+
+async function classifyRepresentations(
+  root: ParentNode,
+  isPremiumElement: (element: Element) => boolean | Promise<boolean>,
+): Promise<Ladder> {
+  const classifyType = async (type: MediaType): Promise<Rendition[]> => {
+    const all = await Promise.all(
+      listRepresentations(root, type).map(async (element) => ({
+        type,
+        bitsPerSecond: Number(element.getAttribute("bandwidth")),
+        codecs: element.closest("[codecs]")?.getAttribute("codecs") ?? "",
+        isPremium: await isPremiumElement(element),
+        period: element.closest("Period"),
+      })),
+    );
+    // Shaka and video.js join the Representations of all periods under one bit rate. So a bit rate is known to be free
+    // only if each period with a premium Representation has it.
+    const premiumPeriods = [...new Set(all.filter(({ isPremium }) => isPremium).map(({ period }) => period))];
+    const isInAllPeriods = (bitrate: number) =>
+      premiumPeriods.every((period) => all.some((other) => other.period === period && other.bitsPerSecond === bitrate));
+    return all.filter(({ isPremium, bitsPerSecond }) => isPremium || isInAllPeriods(bitsPerSecond));
+  };
+  const [video, audio] = await Promise.all([classifyType("video"), classifyType("audio")]);
+  const findLimit = (renditions: Rendition[]) =>
+    Math.min(...renditions.filter(({ isPremium }) => isPremium).map(({ bitsPerSecond }) => bitsPerSecond));
+  return new Ladder("dash", [...video, ...audio], { video: findLimit(video), audio: findLimit(audio) });
 }
 
 function listRepresentations(root: ParentNode, type: string): Element[] {

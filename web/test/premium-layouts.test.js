@@ -1,21 +1,100 @@
 // Premium renditions that are not the top of the video ladder.
 import assert from "node:assert/strict";
+import { cp, mkdtemp, readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 import { findSkipReason, launchBrowser } from "./browser.js";
 import { makeOnce, runProgram } from "./cluster.js";
-import { Site } from "./site/site.js";
+import { FORMATS, Site } from "./site/site.js";
 import { HEIGHTS, publishTitle } from "./site/titles.js";
 
 const COMMAND = `-loglevel error -f lavfi -i color=size=96x54:rate=12:duration=100 -f lavfi -i anoisesrc=d=100
   -map 0 -map 1 -map 1 -c:v libx264 -preset ultrafast -pix_fmt yuv420p -g 24 -sc_threshold 0 -c:a aac -b:a:0 160k -b:a:1 240k
   -f dash -seg_duration 2 -adaptation_sets`.split(/\s+/);
 
-describe("a premium layout", { skip: findSkipReason("chrome"), concurrency: 2 }, () => {
+/** Streams 0 and 1 are H.264, and 2 and 3 are VP9 of the same sizes. */
+const CODECS_COMMAND = `-loglevel error -f lavfi -i testsrc2=size=128x72:rate=12:duration=80 -map 0 -map 0 -map 0 -map 0
+  -s:v:0 96x54 -s:v:2 96x54 -c:v:0 libx264 -c:v:1 libx264 -c:v:2 libvpx-vp9 -c:v:3 libvpx-vp9 -deadline realtime
+  -b:v:0 300k -maxrate:v:0 300k -b:v:1 900k -maxrate:v:1 900k -bufsize 900k -x264-params nal-hrd=cbr -b:v:2 210k -b:v:3 630k
+  -pix_fmt yuv420p -g 24 -keyint_min 24 -sc_threshold 0 -f dash -dash_segment_type mp4 -seg_duration 2 -hls_playlist 1
+  -adaptation_sets`.split(/\s+/);
+/** Streams 0 and 1 are video, 2 is the better audio, and 3 the other. */
+const AUDIO_COMMAND = `-loglevel error -f lavfi -i color=size=96x54:rate=12:duration=80 -f lavfi -i anoisesrc=d=80
+  -map 0 -map 0 -map 1 -map 1 -c:v libx264 -preset ultrafast -x264-params nal-hrd=cbr -b:v:0 300k -maxrate:v:0 300k
+  -b:v:1 900k -maxrate:v:1 900k -bufsize 900k -pix_fmt yuv420p -g 24 -sc_threshold 0 -c:a aac -b:a:0 192k -b:a:1 64k
+  -f dash -seg_duration 2 -hls_playlist 1 -adaptation_sets`.split(/\s+/);
+
+const formatVariant = (index, bandwidth, attributes) =>
+  `#EXT-X-STREAM-INF:BANDWIDTH=${bandwidth},${attributes}\nmedia_${index}.m3u8\n`;
+
+function formatCodecPlaylist(bandwidths) {
+  const formatAttributes = (index) =>
+    `RESOLUTION=${index % 2 ? "128x72" : "96x54"},CODECS="${index < 2 ? "avc1.64000d" : "vp09.00.10.08"}"`;
+  const variants = bandwidths.map((bandwidth, index) => formatVariant(index, bandwidth, formatAttributes(index)));
+  return `#EXTM3U\n${variants.reverse().join("")}`;
+}
+
+/** Lists each video with both audio groups. */
+function formatAudioPlaylist() {
+  const formatGroup = (index, audioBandwidth) =>
+    `#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a${index}",NAME="en",DEFAULT=YES,URI="media_${index}.m3u8"\n` +
+    [300_000, 900_000]
+      .map((bandwidth, video) =>
+        formatVariant(
+          video,
+          bandwidth + audioBandwidth,
+          `RESOLUTION=96x54,CODECS="avc1.42c00d,mp4a.40.2",AUDIO="a${index}"`,
+        ),
+      )
+      .join("");
+  return `#EXTM3U\n${formatGroup(2, 192_000)}${formatGroup(3, 64_000)}`;
+}
+
+/** Returns the configuration with which every player starts from an estimate of `bitsPerSecond`. */
+function configureEstimate(bitsPerSecond) {
+  const kbps = bitsPerSecond / 1000;
+  return {
+    hlsConfig: { abrEwmaDefaultEstimate: bitsPerSecond, testBandwidth: false, startLevel: -1 },
+    shakaConfig: { abr: { defaultBandwidthEstimate: bitsPerSecond, useNetworkInformation: false, switchInterval: 1 } },
+    dashConfig: { streaming: { abr: { initialBitrate: { video: kbps, audio: kbps } } } },
+    vhsConfig: { bandwidth: bitsPerSecond, useNetworkInformationApi: false },
+  };
+}
+
+/** Publishes as `title` the output of ffmpeg's `command` with the AdaptationSets `sets`, and `playlist` as master.m3u8. */
+async function publishLayout(cluster, title, { command, sets, playlist, editMpd = (text) => text, premiumIndexes }) {
+  const name = `layout-${command === AUDIO_COMMAND ? "audio" : "codecs"}-${sets.length}`;
+  const adaptationSets = sets.map((streams, id) => `id=${id},streams=${streams}`).join(" ");
+  const source = await makeOnce(name, (cwd) => runProgram("ffmpeg", [...command, adaptationSets, "main.mpd"], { cwd }));
+  const directory = await mkdtemp(join(cluster.directory, "title-"));
+  await cp(source, directory, { recursive: true });
+  await writeFile(join(directory, "master.m3u8"), playlist);
+  await writeFile(join(directory, "main.mpd"), editMpd(await readFile(join(source, "main.mpd"), "utf8")));
+  await cluster.publish(directory, title, ...premiumIndexes.flatMap((index) => ["--premium", `media_${index}.m3u8`]));
+}
+
+describe("a premium layout", { skip: findSkipReason("chrome"), concurrency: 6 }, () => {
   let site, browser;
 
   before(async () => {
     site = await Site.start();
     browser = await launchBrowser("chrome", { acceptInsecureCerts: true });
+    const { cluster } = site;
+    for (const index of [0, 1])
+      await publishTitle(cluster, `premium-${index}`, { form: "ladder", flags: ["--premium", `media_${index}.m3u8`] });
+    const codecs = { command: CODECS_COMMAND, sets: ["0,1", "2,3"], premiumIndexes: [2, 3] };
+    await publishLayout(cluster, "lower-codec", {
+      ...codecs,
+      playlist: formatCodecPlaylist([300e3, 900e3, 210e3, 630e3]),
+    });
+    await publishLayout(cluster, "equal-codec", {
+      ...codecs,
+      playlist: formatCodecPlaylist([300e3, 900e3, 300e3, 900e3]),
+      editMpd: (text) => text.replace('"210000"', '"300000"').replace('"630000"', '"900000"'),
+    });
+    const audio = { command: AUDIO_COMMAND, playlist: formatAudioPlaylist(), premiumIndexes: [2] };
+    await publishLayout(cluster, "audio-in-one-set", { ...audio, sets: ["v", "a"] });
+    await publishLayout(cluster, "audio-in-two-sets", { ...audio, sets: ["v", "2", "3"] });
   });
   after(async () => {
     await site?.stop();
@@ -52,19 +131,115 @@ describe("a premium layout", { skip: findSkipReason("chrome"), concurrency: 2 },
     );
   });
 
-  for (const [player, format, premium] of [
-    ["shaka", "hls", "media_0.m3u8"],
-    ["shaka", "dash", "main.mpd#0"],
-    ["videojs", "dash", "main.mpd#0"],
+  /** Opens a page whose CDN refuses the segments that match `premiumPattern` without an entitlement. */
+  async function openViewer(t, config, premiumPattern) {
+    const viewer = await site.createViewer({ bufferSeconds: 6, ...config });
+    t.after(() => viewer.dispose());
+    viewer.cdn.bitsPerSecond = 30e6;
+    viewer.cdn.intercept = ({ url }) => premiumPattern.test(url) && !url.includes("entitlement=") && { status: 403 };
+    return viewer.open(browser);
+  }
+
+  function assertNoRefusal({ cdn, state }) {
+    const refusedUrls = cdn.requests.filter(({ status }) => status === 403).map(({ url }) => url);
+    assert.deepEqual([refusedUrls, state.fatalErrors], [[], []]);
+  }
+
+  const waitForRequest = (viewer, pattern) =>
+    viewer.waitUntil(`it requests ${pattern}`, () => viewer.cdn.requests.some(({ path }) => pattern.test(path)));
+
+  for (const [player, format] of Object.entries(FORMATS).flatMap(([name, all]) =>
+    all.map((format) => [name, format]),
+  )) {
+    // The first estimate is the one for which the plain player selects the premium rendition.
+    for (const [title, estimate, premiumPattern, bestFreePattern] of [
+      ["premium-0", 600e3, /chunk-stream0/, /chunk-stream2/],
+      ["premium-1", 2.6e6, /chunk-stream1/, /chunk-stream2/],
+      ["lower-codec", 20e6, /chunk-stream[23]/, /chunk-stream1/],
+      ["equal-codec", 20e6, /chunk-stream[23]/, /chunk-stream1/],
+    ]) {
+      test(`${player} with ${format} reaches the best free rendition of ${title}, and requests no premium one`, async (t) => {
+        const viewer = await openViewer(t, { title, player, format, ...configureEstimate(estimate) }, premiumPattern);
+        await waitForRequest(viewer, bestFreePattern);
+        await viewer.waitForPosition(2);
+        assertNoRefusal(viewer);
+      });
+    }
+
+    for (const title of ["audio-in-one-set", ...(format === "dash" ? ["audio-in-two-sets"] : [])]) {
+      test(`${player} with ${format} plays the free audio of ${title}`, async (t) => {
+        const viewer = await openViewer(t, { title, player, format, ...configureEstimate(20e6) }, /chunk-stream2/);
+        await waitForRequest(viewer, /chunk-stream1/);
+        await viewer.waitForPosition(2);
+        assertNoRefusal(viewer);
+      });
+    }
+  }
+
+  /** Like `openViewer`, and waits until the page requests a premium segment with an entitlement of 30 s. */
+  async function openEntitledViewer(t, config, premiumPattern) {
+    const viewer = await openViewer(t, config, premiumPattern);
+    await viewer.waitUntil("it is connected", ({ statistics }) => statistics?.connected);
+    await site.cluster.run("grant-quality", viewer.account, "30s", "--reference", viewer.account);
+    viewer.expiresAtMs = (await viewer.page.evaluate(() => window.chunkpay.getQuote())).qualityExpiresAtMs;
+    // A player may keep the codec with which it has started.
+    await viewer.page.reload();
+    await waitForRequest(viewer, premiumPattern);
+    return viewer;
+  }
+
+  // video.js selects by the bit rate alone, so it never prefers this premium ladder.
+  for (const [player, format] of [
+    ["hls", "hls"],
+    ["shaka", "hls"],
+    ["shaka", "dash"],
+    ["dash", "dash"],
   ]) {
-    test(`expected failure, K248: ${player} with ${format} selects no free rendition first if the lowest is premium`, async (t) => {
-      const title = `lowest-${player}-${format}`;
-      await publishTitle(site.cluster, title, { form: "ladder", flags: ["--premium", premium] });
-      const viewer = await site.createViewer({ title, player, format, bufferSeconds: 6 });
-      t.after(() => viewer.dispose());
-      const findVideoRequest = () => viewer.cdn.requests.find(({ path }) => /chunk-stream[012]-/.test(path));
-      await (await viewer.open(browser)).waitUntil("it requests a video segment", findVideoRequest, 20_000);
-      assert.match(findVideoRequest().path, /chunk-stream0-/);
+    test(`${player} with ${format} moves from a premium codec to the free one before the entitlement ends`, async (t) => {
+      const config = { title: "lower-codec", player, format, ...configureEstimate(20e6) };
+      config.hlsConfig.videoPreference = { videoCodec: "vp09" };
+      const viewer = await openEntitledViewer(t, config, /chunk-stream[23]/);
+      await viewer.waitUntil("premium has ended", () => Date.now() > viewer.expiresAtMs);
+      viewer.cdn.requests.length = 0;
+      await waitForRequest(viewer, /chunk-stream[01]/);
+      await viewer.waitForPosition(viewer.state.currentTime + 2);
+      assertNoRefusal(viewer);
     });
   }
+
+  for (const dontChooseCodecs of [true, false]) {
+    const name = dontChooseCodecs
+      ? "Shaka plays the free codec with dontChooseCodecs, although the page prefers the premium one"
+      : "expected failure, K248: Shaka drops the free codec if the page prefers the premium one";
+    test(name, async (t) => {
+      const shakaConfig = { preferredVideo: [{ codec: "vp09" }], streaming: { dontChooseCodecs } };
+      const config = { title: "lower-codec", player: "shaka", format: "dash", shakaConfig };
+      const viewer = await openViewer(t, config, /chunk-stream[23]/);
+      await waitForRequest(viewer, /chunk-stream/);
+      const { path } = viewer.cdn.requests.find(({ path }) => path.includes("chunk-stream"));
+      assert.match(path, dontChooseCodecs ? /stream[01]/ : /stream[23]/);
+    });
+  }
+
+  test("expected failure, K248: a free Representation above a premium one is locked if the periods differ", async (t) => {
+    const addPeriod = (text) =>
+      text.replace(
+        /<Period[^]*<\/Period>/,
+        (period) =>
+          period + period.replace(/<Period[^>]*>/, '<Period id="1" start="PT50S">').replace('"4000000"', '"4100000"'),
+      );
+    const flags = ["--premium", "media_0.m3u8"];
+    await publishTitle(site.cluster, "periods", { form: "ladder", edits: { "main.mpd": addPeriod }, flags });
+    const viewer = await openViewer(t, { title: "periods", player: "dash" }, /chunk-stream0/);
+    await viewer.waitForPosition(0.1);
+    const listLocked = () => [400e3, 1500e3, 4000e3].filter((rate) => window.chunkpay.ladder.isPremium("video", rate));
+    assert.deepEqual(await viewer.page.evaluate(listLocked), [400e3, 4000e3]);
+    assertNoRefusal(viewer);
+  });
+
+  test("expected failure, K249: video.js keeps the premium audio of an MPD after the entitlement has ended", async (t) => {
+    const config = { title: "audio-in-one-set", player: "videojs", format: "dash" };
+    const viewer = await openEntitledViewer(t, config, /chunk-stream2/);
+    await viewer.waitUntil("it is refused", () => viewer.cdn.requests.some(({ status }) => status === 403));
+  });
 });

@@ -1,20 +1,61 @@
-// A page locks premium renditions by one bit rate, from which automatic quality selects no variant.
+// Which renditions of a top playlist a page takes for premium.
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { importSource } from "./source.js";
 
-const { findPremiumBitrate } = await importSource("renditions.ts");
+const { readHlsLadder } = await importSource("renditions.ts");
 
 const formatVariant = (uri, bandwidth, attributes = "") =>
   `#EXT-X-STREAM-INF:BANDWIDTH=${bandwidth}${attributes}\n${uri}\n`;
-const findLimit = (...lines) => findPremiumBitrate(`#EXTM3U\n${lines.join("")}`, (uri) => uri.startsWith("premium"));
+const formatAudio = (group, uri, attributes = "") =>
+  `#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="${group}",NAME="${uri}",URI="${uri}"${attributes}\n`;
+const readLadder = (...lines) => readHlsLadder(`#EXTM3U\n${lines.join("")}`, (uri) => uri.startsWith("premium"));
+const listLocked = (ladder, bitrates) => bitrates.filter((bitrate) => ladder.isPremium("video", bitrate));
+
+const AUDIO_VARIANTS = [
+  formatVariant("low.m3u8", 300, ',AUDIO="low"'),
+  formatVariant("high.m3u8", 900, ',AUDIO="high"'),
+];
 
 test("a premium variant above the free ones sets the limit", () => {
-  assert.equal(findLimit(formatVariant("free.m3u8", 300_000), formatVariant("premium.m3u8", 900_000)), 900_000);
+  const ladder = readLadder(formatVariant("free.m3u8", 300_000), formatVariant("premium.m3u8", 900_000));
+  assert.equal(ladder.limits.video, 900_000);
 });
 
-test("expected failure, K249: a variant whose audio is premium is not locked", () => {
-  const audio = '#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="high",NAME="en",URI="premium.m3u8"\n';
-  const variants = [formatVariant("low.m3u8", 300_000), formatVariant("high.m3u8", 900_000, ',AUDIO="high"')];
-  assert.equal(findLimit(audio, ...variants), Infinity);
+test("a free variant above a premium one is not locked, and an unknown one is", () => {
+  const ladder = readLadder(formatVariant("premium.m3u8", 300), formatVariant("free.m3u8", 900));
+  assert.deepEqual(listLocked(ladder, [200, 300, 600, 900]), [300, 600]);
+});
+
+test("a variant whose default audio is premium is locked", () => {
+  const groups = [
+    formatAudio("low", "free.m3u8"),
+    formatAudio("high", "commentary.m3u8"),
+    formatAudio("high", "premium.m3u8", ",DEFAULT=YES"),
+  ];
+  const ladder = readLadder(...groups, ...AUDIO_VARIANTS);
+  assert.deepEqual(listLocked(ladder, [300, 900]), [900]);
+  assert.deepEqual(
+    [["high"], ["high", "low"], []].map((names) => ladder.hasOnlyPremiumAudio(names)),
+    [true, false, false],
+  );
+});
+
+test("an optional premium language locks no variant", () => {
+  const groups = [
+    formatAudio("low", "free.m3u8"),
+    formatAudio("high", "free.m3u8"),
+    formatAudio("high", "premium.m3u8"),
+  ];
+  assert.equal(readLadder(...groups, ...AUDIO_VARIANTS).hasPremium, false);
+});
+
+test("expected failure, K249: a premium default in every audio group is not avoided", () => {
+  const groups = ["low", "high"].map((group) => formatAudio(group, "premium.m3u8") + formatAudio(group, "free.m3u8"));
+  assert.equal(readLadder(...groups, ...AUDIO_VARIANTS).hasPremium, false);
+});
+
+test("expected failure, K248: a free variant with the bit rate and the codec of a premium one is locked", () => {
+  const variants = ["free.m3u8", "premium.m3u8"].map((uri) => formatVariant(uri, 900, ',CODECS="avc1.64001f"'));
+  assert.equal(readLadder(...variants).isPremium("video", 900, "avc1.64001f"), true);
 });

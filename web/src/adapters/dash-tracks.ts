@@ -1,53 +1,127 @@
 // dash.js adapts only within a track, which it chooses once. A premium rendition may have an AdaptationSet of its own.
-import type { MediaInfo, MediaPlayerClass } from "dashjs";
+import type { MediaInfo, MediaPlayerClass, Representation } from "dashjs";
+import type { Ladder, MediaType } from "../ladder.js";
 
-/** Returns the function that takes each new limit, and moves `player` into or out of a track that is all premium. */
+const MEDIA_TYPES = ["video", "audio"] as const;
+
+/** The methods by which dash.js chooses the first track of a period. */
+interface MediaController {
+  setInitialMediaSettingsForType(type: string, period: { id: string }): void;
+  getCurrentTrackFor(type: string, periodId: string): MediaInfo | null;
+  getTracksFor(type: string, periodId: string): MediaInfo[];
+  setTrack(track: MediaInfo, options: { noSettingsSave: boolean }): void;
+}
+
+/** The methods by which the rules of dash.js find a Representation. */
+interface AbrController {
+  getPossibleVoRepresentationsFilteredBySettings(track: MediaInfo, includesCompatible?: boolean): Representation[];
+  getOptimalRepresentationForBitrate(
+    track: MediaInfo,
+    kbps: number,
+    includesCompatible?: boolean,
+  ): Representation | null;
+}
+
+/** Hides from the rules of `player` the premium Representations that `maxBitrate` cannot, since a free one is higher. */
+export function lockRepresentations(player: MediaPlayerClass, getLockedLadder: () => Ladder | undefined): void {
+  const isLocked = ({ mediaInfo, bandwidth, codecs }: Representation) =>
+    (mediaInfo?.type === "video" || mediaInfo?.type === "audio") &&
+    getLockedLadder()?.isPremium(mediaInfo.type, bandwidth, codecs ?? "");
+  player.extend(
+    "AbrController",
+    function (this: { parent: AbrController }): AbrController {
+      const parent = { ...this.parent };
+      const listUnlocked: AbrController["getPossibleVoRepresentationsFilteredBySettings"] = (...parameters) => {
+        const all = parent.getPossibleVoRepresentationsFilteredBySettings(...parameters);
+        return all.every(isLocked) ? all : all.filter((representation) => !isLocked(representation));
+      };
+      return {
+        getPossibleVoRepresentationsFilteredBySettings: listUnlocked,
+        getOptimalRepresentationForBitrate(track, kbps, includesCompatible) {
+          const optimal = parent.getOptimalRepresentationForBitrate(track, kbps, includesCompatible);
+          if (!optimal || !isLocked(optimal)) return optimal;
+          // They are in ascending order of quality.
+          const unlocked = listUnlocked(track, includesCompatible);
+          return unlocked.filter(({ bandwidth }) => bandwidth <= 1000 * kbps).pop() ?? unlocked[0] ?? optimal;
+        },
+      };
+    },
+    true,
+  );
+}
+
+/** Returns the function that takes each new locked ladder, and moves `player` into or out of a track that is all premium. */
 export function followLimit(
   player: MediaPlayerClass,
   isEntitled: () => boolean,
-): (lockedBitsPerSecond: number | undefined) => void {
-  let locked = Infinity;
-  /** The limit under which the current track was chosen. */
-  let lockedAtSelection = Infinity;
+): (lockedLadder: Ladder | undefined) => void {
+  let locked: Ladder | undefined;
+  /** The lock under which the current track of each type was chosen. */
+  const lockedAtSelection: Partial<Record<MediaType, Ladder>> = {};
 
-  function selectTrack(): void {
-    const current = player.getCurrentTrackFor("video");
-    if (!current) return;
-    const maxKbps = player.getSettings().streaming?.abr?.maxBitrate?.video ?? -1;
+  /** Returns the one of `tracks` that should replace `current`, if any. */
+  function findReplacement(type: MediaType, current: MediaInfo, tracks: MediaInfo[]): MediaInfo | undefined {
+    const maxKbps = player.getSettings().streaming?.abr?.maxBitrate?.[type] ?? -1;
     const listBitrates = (track: MediaInfo) => track.bitrateList.map(({ bandwidth = 0 }) => bandwidth);
     const findBestBitrate = (track: MediaInfo) =>
       Math.max(0, ...listBitrates(track).filter((bitrate) => maxKbps < 0 || bitrate <= 1000 * maxKbps));
-    const isLocked = (track: MediaInfo, limit: number) => listBitrates(track).every((bitrate) => bitrate >= limit);
+    // `codec` has the form 'video/mp4;codecs="avc1.42c00d"'.
+    const isLocked = (track: MediaInfo, ladder: Ladder | undefined) =>
+      listBitrates(track).every((bitrate) => ladder?.isPremium(type, bitrate, track.codec?.split('"')[1]));
     const mustLeave = isLocked(current, locked);
     const isGain = (track: MediaInfo) =>
-      isEntitled() && isLocked(track, lockedAtSelection) && findBestBitrate(track) > findBestBitrate(current);
-    const [best] = player
-      .getTracksFor("video")
+      isEntitled() && isLocked(track, lockedAtSelection[type]) && findBestBitrate(track) > findBestBitrate(current);
+    return tracks
       .filter(
         (track) =>
           describeContent(track) === describeContent(current) &&
           !isLocked(track, locked) &&
           (mustLeave || isGain(track)),
       )
-      .sort((left, right) => findBestBitrate(right) - findBestBitrate(left));
-    lockedAtSelection = locked;
-    // The choice is not the viewer's, so dash.js must not store it.
-    if (best) player.setCurrentTrack(best, true);
+      .sort((left, right) => findBestBitrate(right) - findBestBitrate(left))[0];
   }
 
-  player.on("streamInitialized", selectTrack);
-  return (lockedBitsPerSecond = Infinity) => {
-    locked = lockedBitsPerSecond;
-    lockedAtSelection = Math.min(lockedAtSelection, locked);
+  function selectTracks(): void {
+    for (const type of MEDIA_TYPES) {
+      const current = player.getCurrentTrackFor(type);
+      if (!current) continue;
+      const replacement = findReplacement(type, current, player.getTracksFor(type));
+      lockedAtSelection[type] = locked;
+      // The choice is not the viewer's, so dash.js must not store it.
+      if (replacement) player.setCurrentTrack(replacement, true);
+    }
+  }
+
+  // By "streamInitialized", dash.js may have scheduled a segment of the track that it has chosen for a period.
+  player.extend(
+    "MediaController",
+    function (this: { parent: MediaController }): Partial<MediaController> {
+      const parent = { ...this.parent };
+      return {
+        setInitialMediaSettingsForType(type, period) {
+          parent.setInitialMediaSettingsForType(type, period);
+          if (!locked || (type !== "video" && type !== "audio")) return;
+          const current = parent.getCurrentTrackFor(type, period.id);
+          const replacement = current && findReplacement(type, current, parent.getTracksFor(type, period.id));
+          if (replacement) parent.setTrack(replacement, { noSettingsSave: true });
+        },
+      };
+    },
+    true,
+  );
+  player.on("streamInitialized", selectTracks);
+  return (lockedLadder) => {
+    locked = lockedLadder;
+    if (locked) for (const type of MEDIA_TYPES) lockedAtSelection[type] = locked;
     try {
-      selectTrack();
+      selectTracks();
     } catch {
       // It throws until the stream is initialized.
     }
   };
 }
 
-/** Tracks with equal results show the same picture. */
+/** Tracks with equal results have the same content. */
 function describeContent({ lang, viewpoint, roles, accessibility }: MediaInfo): string {
   return JSON.stringify([lang, viewpoint, roles, accessibility]);
 }

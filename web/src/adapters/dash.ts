@@ -1,7 +1,8 @@
 import type { MediaPlayerClass } from "dashjs";
 import type { Chunkpay } from "../chunkpay.js";
 import { attachTo } from "./attachment.js";
-import { followLimit } from "./dash-tracks.js";
+import { followLimit, lockRepresentations } from "./dash-tracks.js";
+import type { Ladder, MediaType } from "../ladder.js";
 import { formatLocation } from "../locations.js";
 import { decodeText } from "../manifest.js";
 import { isSuccess, type Player, type PlayerRequest } from "../player.js";
@@ -62,7 +63,11 @@ function installHooks(getChunkpay: () => Chunkpay, player: MediaPlayerClass): Pl
   }
   /** The page's own limits, while this adapter has replaced them. */
   const pageLimitsKbps: { video?: number; audio?: number } = {};
-  const applyLimit = (type: "video" | "audio", lockedBitsPerSecond: number | undefined) => {
+  let lockedLadder: Ladder | undefined;
+  // A change of the setting also makes the rules of dash.js read the Representations again.
+  const applyLimit = (type: MediaType, lowestPremium: number | undefined) => {
+    const highestFree = lockedLadder?.findHighestFreeBitrate(type) ?? 0;
+    const lockedBitsPerSecond = lowestPremium && Math.max(lowestPremium, highestFree + 1);
     const pageLimitKbps = pageLimitsKbps[type] ?? player.getSettings().streaming?.abr?.maxBitrate?.[type] ?? -1;
     const limits = [pageLimitKbps, ((lockedBitsPerSecond ?? 0) - 1) / 1000].filter((limit) => limit > 0);
     // eslint-disable-next-line @typescript-eslint/no-unsafe-class-instance-assignment -- The class exists only as a type.
@@ -71,7 +76,8 @@ function installHooks(getChunkpay: () => Chunkpay, player: MediaPlayerClass): Pl
     });
     pageLimitsKbps[type] = lockedBitsPerSecond === undefined ? undefined : pageLimitKbps;
   };
-  const selectTrack = followLimit(player, () => getChunkpay().entitlement !== undefined);
+  lockRepresentations(player, () => lockedLadder);
+  const selectTracks = followLimit(player, () => getChunkpay().entitlement !== undefined);
   // dash.js has no event for its destruction.
   const destroy = player.destroy.bind(player);
   player.destroy = () => {
@@ -86,10 +92,11 @@ function installHooks(getChunkpay: () => Chunkpay, player: MediaPlayerClass): Pl
         return undefined; // It throws until an element is attached.
       }
     },
-    limitBitrate(lockedBitsPerSecond, lockedAudioBitsPerSecond) {
-      applyLimit("video", lockedBitsPerSecond);
-      applyLimit("audio", lockedAudioBitsPerSecond);
-      selectTrack(lockedBitsPerSecond);
+    limitBitrate(video, audio, ladder) {
+      lockedLadder = ladder;
+      applyLimit("video", video);
+      applyLimit("audio", audio);
+      selectTracks(ladder);
     },
   };
 }

@@ -2,6 +2,7 @@ import type shaka from "shaka-player";
 import type { Chunkpay } from "../chunkpay.js";
 import { attachTo } from "./attachment.js";
 import { TIMEOUT_STATUS } from "../errors.js";
+import { lockVariants } from "./shaka-variants.js";
 import { isHttp } from "../locations.js";
 import { decodeText } from "../manifest.js";
 import { type HttpRequest, type HttpResponse, isSuccess, type Player, type PlayerRequest } from "../player.js";
@@ -98,10 +99,7 @@ function installHooks(getChunkpay: () => Chunkpay, player: shaka.Player, library
     );
   }
 
-  // Shaka makes its first choice with a copy of the configuration from before the playlist, so the limit cannot go there.
-  let maxBandwidth = Infinity;
-  const { abrFactory } = player.getConfiguration();
-  player.configure({ abrFactory: () => limitBandwidth(abrFactory(), () => maxBandwidth) });
+  const setLockedLadder = lockVariants(player, () => getChunkpay().ladder);
   // Shaka has no event for its destruction.
   const destroy = player.destroy.bind(player);
   player.destroy = () => {
@@ -110,7 +108,7 @@ function installHooks(getChunkpay: () => Chunkpay, player: shaka.Player, library
   };
   return {
     getMedia: () => player.getMediaElement(),
-    limitBitrate: (lockedBitsPerSecond = Infinity) => void (maxBandwidth = lockedBitsPerSecond - 1),
+    limitBitrate: (_video, _audio, lockedLadder) => setLockedLadder(lockedLadder),
   };
 }
 
@@ -145,18 +143,6 @@ async function checkOtherScheme(
   if (kind === "playlist" && isSuccess(response))
     return `data:text/plain,${encodeURIComponent(decodeText(response.data))}`;
   throw new Error(`chunkpay refused a ${kind} with the scheme ${new URL(url).protocol}`);
-}
-
-function limitBandwidth(manager: shaka.extern.AbrManager, getMaxBandwidth: () => number): shaka.extern.AbrManager {
-  const [configure, chooseVariant] = [manager.configure.bind(manager), manager.chooseVariant.bind(manager)];
-  let pageConfig: shaka.extern.AbrConfiguration;
-  manager.configure = (config) => void configure((pageConfig = config));
-  manager.chooseVariant = (...all) => {
-    const maxBandwidth = Math.min(pageConfig.restrictions.maxBandwidth, getMaxBandwidth());
-    configure({ ...pageConfig, restrictions: { ...pageConfig.restrictions, maxBandwidth } });
-    return chooseVariant(...all);
-  };
-  return manager;
 }
 
 function createPlugin({ net, util }: Shaka): Plugin {

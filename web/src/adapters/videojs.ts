@@ -2,6 +2,7 @@ import type videojs from "video.js";
 import type { Chunkpay } from "../chunkpay.js";
 import { attachTo } from "./attachment.js";
 import { TIMEOUT_STATUS } from "../errors.js";
+import type { Ladder, MediaType } from "../ladder.js";
 import { decodeText } from "../manifest.js";
 import { formatRange, type Player, type PlayerRequest } from "../player.js";
 import { parseHeaders, sendXhr, type XhrResponse } from "./xhr.js";
@@ -17,14 +18,16 @@ interface RequestOptions {
 interface Playlist {
   id: string;
   resolvedUri?: string;
-  attributes?: { BANDWIDTH?: number };
+  attributes?: { BANDWIDTH?: number; CODECS?: string };
   disabled?: boolean;
 }
 
 interface Vhs {
   xhr: (options: RequestOptions, callback: unknown) => { abort(): void };
   selectPlaylist: () => unknown;
-  playlists: { main?: { playlists?: Playlist[] } };
+  playlists: {
+    main?: { playlists?: Playlist[]; mediaGroups?: { AUDIO?: { audio?: Record<string, { playlists?: Playlist[] }> } } };
+  };
 }
 
 /** The first version whose VHS sets `requestType`, without which a key and a segment look alike. */
@@ -45,8 +48,8 @@ export function attachVideojs(chunkpay: Chunkpay, player: ReturnType<typeof vide
 
 function installHooks(getChunkpay: () => Chunkpay, player: ReturnType<typeof videojs>): Player {
   checkVersion(player);
-  let limit = Infinity;
-  /** Applies `limit` to the current source, once it has made its first selection. */
+  let lockedLadder: Ladder | undefined;
+  /** Applies `lockedLadder` to the current source, once it has made its first selection. */
   let applyLimit: (() => void) | undefined;
   // Each source has an engine of its own.
   player.on("xhr-hooks-ready", () => {
@@ -57,7 +60,7 @@ function installHooks(getChunkpay: () => Chunkpay, player: ReturnType<typeof vid
     void Promise.resolve().then(() => {
       const [{ selectPlaylist }, lockedIds] = [vhs, new Set<string>()];
       vhs.selectPlaylist = () => {
-        (applyLimit = () => lockRenditions(vhs, getChunkpay(), limit, lockedIds))();
+        (applyLimit = () => lockRenditions(vhs, getChunkpay(), lockedLadder, lockedIds))();
         return selectPlaylist();
       };
     });
@@ -65,8 +68,8 @@ function installHooks(getChunkpay: () => Chunkpay, player: ReturnType<typeof vid
   player.on("dispose", () => void getChunkpay().close());
   return {
     getMedia: () => player.el().querySelector("video"),
-    limitBitrate(lockedBitsPerSecond = Infinity) {
-      limit = lockedBitsPerSecond;
+    limitBitrate(_video, _audio, ladder) {
+      lockedLadder = ladder;
       applyLimit?.();
     },
   };
@@ -99,15 +102,22 @@ function routeRequests(sendRequest: Vhs["xhr"], getChunkpay: () => Chunkpay): Vh
 }
 
 /**
- * Disables the renditions from `limit` on or, if that leaves none, the premium HLS playlists. `lockedIds` holds those that this
- * function, and not the page, has disabled.
+ * Disables the premium renditions of `ladder` or, if that leaves none, the premium HLS playlists. `lockedIds` holds those
+ * that this function, and not the page, has disabled.
  */
-function lockRenditions(vhs: Vhs, chunkpay: Chunkpay, limit: number, lockedIds: Set<string>): void {
+function lockRenditions(vhs: Vhs, chunkpay: Chunkpay, ladder: Ladder | undefined, lockedIds: Set<string>): void {
   // vhs.representations is defined only after the first selection.
-  const playlists = vhs.playlists.main?.playlists ?? [];
-  const isBelowLimit = ({ attributes }: Playlist) => (attributes?.BANDWIDTH ?? 0) < limit;
+  const { playlists = [], mediaGroups } = vhs.playlists.main ?? {};
+  const isUnlocked = (type: MediaType, { attributes }: Playlist) =>
+    !ladder?.isPremium(type, attributes?.BANDWIDTH, attributes?.CODECS);
+  // Just after the first selection, VHS takes the first audio Representation of each language of an MPD, and keeps it.
+  for (const { playlists: audio = [] } of Object.values(mediaGroups?.AUDIO?.audio ?? {})) {
+    const index = audio.findIndex((playlist) => isUnlocked("audio", playlist));
+    if (index > 0) audio.unshift(...audio.splice(index, 1));
+  }
+  const isUnlockedVideo = (playlist: Playlist) => isUnlocked("video", playlist);
   const isFree = ({ resolvedUri: uri }: Playlist) => !uri || !chunkpay.isPremium({ uri });
-  const isAllowed = playlists.some(isBelowLimit) || playlists.every(isFree) ? isBelowLimit : isFree;
+  const isAllowed = playlists.some(isUnlockedVideo) || playlists.every(isFree) ? isUnlockedVideo : isFree;
   for (const playlist of playlists) {
     if (isAllowed(playlist)) {
       if (lockedIds.delete(playlist.id)) delete playlist.disabled;
