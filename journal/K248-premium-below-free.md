@@ -13,6 +13,8 @@ A tester, which is a model, found it in Chromium. **It is fixed for all four pla
 - In dash.js, `maxBitrate` is now above the highest free Representation, and the rules do not see the premium ones below it. The first track of a period is replaced as soon as it is chosen. A first attempt did that at `streamInitialized`, when dash.js had already scheduled a premium segment and then reported it as not available.
 - video.js disables single playlists.
 
+A player may keep its first codec or audio, so the top playlist of such a title waits for the stored entitlement, for at most 5 s. Without that, an entitled viewer of video.js got the free audio in one run.
+
 Removing the premium renditions from the playlist was rejected without a trial, because a purchase would then need a reload.
 
 **What remains.**

@@ -394,6 +394,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K246: `watch` gets no alternate audio from peers](K246-alternate-audio-in-watch.md)
 - [K248: a premium ladder below the free one stops viewers without premium](K248-premium-below-free.md)
 - [K249: a page does not lock a premium audio rendition](K249-premium-audio.md)
+- [K260: a refused request for a free file was repeated with the entitlement](K260-entitlement-for-free-files.md)
+- [K261: a page missed a premium rendition behind an HLS variable, or in an MPD that starts with white space](K261-premium-behind-a-variable.md)
+- [K262: the event `balance` returned to the cash from before a resumed spend](K262-balance-event-reverts.md)
+- [K263: dash.js stayed in a premium AdaptationSet that has no ID](K263-adaptation-set-without-id.md)
+- [K270: dash.js took no sample of the throughput from a small segment whose URL chunkpay had changed](K270-no-throughput-sample.md)
 - [K250: no alert fired when no gateway reached the ledger](K250-gateways-cut-off-without-alert.md)
 - [K251: After a top-up that counted open chains, a chargeback took too much](K251-top-up-counts-open-chains.md)
 - [K253: Many expiring deposits of one account stalled its shard](K253-many-expiring-deposits.md)

@@ -3,14 +3,35 @@ package manifest
 import (
 	"context"
 	"fmt"
+	"slices"
 )
 
 // IsPremiumFile reports whether a premium track has a chunk in the file path. An
 // origin then requires an entitlement for every byte of the file.
 func (t *Title) IsPremiumFile(ctx context.Context, path string) (bool, error) {
+	return t.hasChunkIn(ctx, path, func(track Track) bool { return track.Premium })
+}
+
+// MayPremiumNeed reports whether a premium rendition may need the file path. It is false for the playlist and
+// the segments of a free rendition. A manifest does not tell which rendition an init section belongs to.
+func (t *Title) MayPremiumNeed(ctx context.Context, path string) (bool, error) {
+	isFree := func(track Track) bool { return !track.Premium && track.Kind != Auxiliary }
+	if !slices.ContainsFunc(t.tracks, func(track Track) bool { return track.Premium }) ||
+		slices.ContainsFunc(t.tracks, func(track Track) bool { return isFree(track) && track.Name == path }) {
+		return false, nil
+	}
+	if isPremium, err := t.IsPremiumFile(ctx, path); isPremium || err != nil {
+		return isPremium, err
+	}
+	hasFreeChunk, err := t.hasChunkIn(ctx, path, isFree)
+	return !hasFreeChunk && err == nil, err
+}
+
+// hasChunkIn reports whether a track for which isMatch holds has a chunk in the file path.
+func (t *Title) hasChunkIn(ctx context.Context, path string, isMatch func(Track) bool) (bool, error) {
 	first, last := position{path, 0}, position{path, MaxFileSize}
 	for track := range t.tracks {
-		if !t.tracks[track].Premium {
+		if !isMatch(t.tracks[track]) {
 			continue
 		}
 		for pageIndex := range t.root.tracks[track].pages {

@@ -28,7 +28,7 @@ export class Account {
   readonly #options: Options;
   readonly #connectionUser: ConnectionUser;
   /** Resolves once the stored entitlement has been applied, or is known to be unavailable. */
-  readonly #entitlementLoading: Promise<void>;
+  readonly entitlementLoading: Promise<void>;
   #storage: AccountStorage | undefined;
   #connection: Connection | undefined;
   /** Set from `start` until the player closes. */
@@ -38,6 +38,9 @@ export class Account {
   #isRefreshing = false;
   #refusedAtMs = -Infinity;
   #balance: Balance | undefined;
+  /** Whether the connection's last balance may be from before a spend, which another wallet's client may have made. */
+  #isLastBalanceStale = false;
+  #isReadingBalance = false;
   #entitlement: Entitlement | undefined;
 
   /** Starts to open the account's storage. It calls `host` only asynchronously. */
@@ -55,13 +58,14 @@ export class Account {
         return !host.signal.aborted;
       },
       applySpent: async (spent) => {
+        this.#isLastBalanceStale = true;
         // The purchase has succeeded even if this session cannot use it.
         await this.#applyReply(spent).catch((error: unknown) => host.reportError(error));
         if (spent.entitlement) this.#channel?.postMessage(null);
       },
     };
     // The connection reports a failure of the same storage.
-    this.#entitlementLoading = applyStorageTimeout(this.#loadEntitlement()).catch(() => host.entitlement.writeCookie());
+    this.entitlementLoading = applyStorageTimeout(this.#loadEntitlement()).catch(() => host.entitlement.writeCookie());
     host.signal.addEventListener("abort", () => (this.#session = undefined));
   }
 
@@ -70,7 +74,7 @@ export class Account {
     const { swarm, wasmUrl } = this.#options;
     if (!swarm) return (await loadCore(wasmUrl)).open(options);
     this.#connection ??= await Connection.acquire({ swarm, wasmUrl }, this.#connectionUser);
-    await this.#entitlementLoading;
+    await this.entitlementLoading;
     return (await this.#connection.starting).core.open(options);
   }
 
@@ -112,7 +116,7 @@ export class Account {
     this.#channel?.close();
     this.#connection?.release();
     this.#channel = this.#connection = undefined;
-    void this.#entitlementLoading.then(() => this.#storage?.close());
+    void this.entitlementLoading.then(() => this.#storage?.close());
   }
 
   /** Whether the connection's own wallet has a spend, which only its next title can report. */
@@ -121,7 +125,7 @@ export class Account {
   }
 
   async getBalance(): Promise<Balance> {
-    return this.recordBalance(await this.#callLedger(({ core }) => core.getBalance()));
+    return this.#recordBalance(await this.#callLedger(({ core }) => core.getBalance()));
   }
 
   redeem(): Promise<void> {
@@ -165,8 +169,19 @@ export class Account {
     return this.#callSession(() => this.#applyEntitlement(entitlement));
   }
 
+  /** Takes the last balance that the connection has received, or has it read a new one. */
+  recordLastBalance(balance: Balance): void {
+    if (this.#isReadingBalance) return;
+    if (!this.#isLastBalanceStale) return void this.#recordBalance(balance);
+    [this.#isReadingBalance, this.#isLastBalanceStale] = [true, false];
+    // The result is the connection's last balance at the next call.
+    void this.#callLedger(({ core }) => core.getBalance())
+      .catch(() => (this.#isLastBalanceStale = true))
+      .then(() => (this.#isReadingBalance = false));
+  }
+
   /** Emits `balance` if it differs from the previous one. */
-  recordBalance(balance: Balance): Balance {
+  #recordBalance(balance: Balance): Balance {
     // Less cash may mean a purchase on another device.
     if (balance.cash < (this.#balance?.cash ?? 0) && !this.#options.swarm?.useCash) this.refreshEntitlement();
     return this.#emitBalance(balance);

@@ -35,12 +35,17 @@ export class Cdn {
     this.titleUrl = new URL(options.titleUrl, document.baseURI);
   }
 
-  /** Sends `request` for a file of the title with the loader of `sender`. */
-  async send(sender: PlayerRequest, request: HttpRequest, isPremium: boolean): Promise<HttpResponse> {
+  /** Sends `request` for a file of the title with the loader of `sender`. `mayBeGuarded` is called after a refusal. */
+  async send(
+    sender: PlayerRequest,
+    request: HttpRequest,
+    isPremium: boolean,
+    mayBeGuarded: () => Promise<boolean>,
+  ): Promise<HttpResponse> {
     const response = await this.#sendSigned(sender, request, isPremium);
     // A CDN may guard the whole directory of a premium rendition, which also holds its init section.
     const mayNeedEntitlement = !isPremium && this.#entitlement.current && [401, 403].includes(response.status);
-    return mayNeedEntitlement ? this.#sendSigned(sender, request, true) : response;
+    return mayNeedEntitlement && (await mayBeGuarded()) ? this.#sendSigned(sender, request, true) : response;
   }
 
   async #sendSigned(sender: PlayerRequest, request: HttpRequest, isPremium: boolean): Promise<HttpResponse> {

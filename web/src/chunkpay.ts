@@ -94,6 +94,7 @@ export class Chunkpay {
       cache: this.#cache,
       signal: this.#lifetime.signal,
       handleManifestChange: (hasSegment) => (hasSegment ? this.#leaveSwarm() : this.#restartSession()),
+      getEntitlementLoading: () => this.#account.entitlementLoading,
       handlePlayheadChange: () => {
         this.#followMedia();
         // A hidden tab may have no tick for a minute.
@@ -381,7 +382,7 @@ export class Chunkpay {
     const { statistics, balance } = status;
     this.#cache.recordStatus(status);
     this.#emit("statistics", statistics);
-    if (balance) this.#account.recordBalance(balance);
+    if (balance) this.#account.recordLastBalance(balance);
     if (statistics.connected && this.#swarm) this.#account.checkClock(this.#swarm);
   }
 

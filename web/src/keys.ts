@@ -62,6 +62,11 @@ export function defineVariables(text: string, url: string, variables: Map<string
   }
 }
 
+/** A reference to an undefined variable stays as it is. */
+export function expandVariables(text: string, variables: Map<string, string>): string {
+  return text.replace(/\{\$([\w-]+)\}/g, (match, name: string) => variables.get(name) ?? match);
+}
+
 /** Finds the keys of each segment. `identifyFile` returns equal strings only for URLs of the same file. */
 export function listKeys(
   text: string,
@@ -71,7 +76,7 @@ export function listKeys(
 ): KeyedPlaylist {
   defineVariables(text, playlistUrl, variables);
   const locateMedia = (uri: string) => {
-    const expanded = uri.replace(/\{\$([\w-]+)\}/g, (match, name: string) => variables.get(name) ?? match);
+    const expanded = expandVariables(uri, variables);
     // No variable may remain, since the player would request another URL than the one that has been identified.
     const url = new URL(expanded.replace(/\{\$/g, "%7B$$"), playlistUrl);
     return { url, file: identifyFile(url) };

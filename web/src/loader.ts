@@ -29,7 +29,10 @@ import { ChunkpayError, type Options } from "./types.js";
 
 const WHOLE_FILE = { start: 0, end: Infinity };
 const MANIFEST_OUTAGE_RETRY_DELAY_MS = 1000;
-/** The longest that the repeat of a request waits for the refresh of the browser's cache or of the manifest. */
+/**
+ * The longest that the repeat of a request waits for the refresh of the browser's cache or of the manifest, and that a
+ * playlist waits for the stored entitlement.
+ */
 const REFRESH_TIMEOUT_MS = 5000;
 /** Matches a line of an HLS playlist that is a relative path. */
 const RELATIVE_URI_PATTERN = /^[^#\s/<][^:?\n]*(\?|$)/m;
@@ -43,6 +46,8 @@ export interface LoaderHost {
   readonly signal: AbortSignal;
   /** A later publication has replaced the manifest. `hasSegment` is false if the player has yet to ask for a segment. */
   handleManifestChange(hasSegment: boolean): void;
+  /** It resolves once the stored entitlement, if any, has been applied. */
+  getEntitlementLoading(): Promise<void>;
   handlePlayheadChange(): void;
   handleRenditionChange(): void;
   reportError(error: unknown): void;
@@ -152,7 +157,12 @@ export class TitleLoader {
   #send(request: PlayerRequest, isPremium = false, headers = request.headers): Promise<HttpResponse> {
     const httpRequest = { url: request.url, headers, withCredentials: request.withCredentials };
     const isForCdn = isPremium || this.#locations.isTitleHost(new URL(request.url));
-    return isForCdn ? this.cdn.send(request, httpRequest, isPremium) : request.send(httpRequest);
+    const mayBeGuarded = () =>
+      this.#retryDuringOutage(request, async () => {
+        const manifest = await this.loadManifest();
+        return manifest.mayPremiumNeed(this.#locations.listPaths(new URL(request.url))[0] ?? "");
+      });
+    return isForCdn ? this.cdn.send(request, httpRequest, isPremium, mayBeGuarded) : request.send(httpRequest);
   }
 
   /** After a new publication, a cache may hold the old playlist or manifest. Some players never repeat a first playlist. */
@@ -187,6 +197,9 @@ export class TitleLoader {
     if (!this.#hasPlaylist) {
       this.#topPlaylist = { url, response: { ...response, data: response.data.slice(0) } };
       await this.#retryDuringOutage(request, () => this.#readLadder(manifest));
+      // A player may keep its first codec or audio for the whole playback.
+      if (this.ladder.hasPremiumCodec || this.ladder.limits.audio < Infinity)
+        await waitForRefresh(this.#host.getEntitlementLoading());
       this.#hasPlaylist = true;
     }
     const advertHosts = this.#options.rewrittenPlaylists?.advertHosts;
@@ -238,7 +251,7 @@ export class TitleLoader {
     const isPremiumPlaylist = (uri: string) => this.isPremiumPlaylist(new URL(uri, response.url).href);
     const isPremiumFile = (url: URL) => manifest.hasPremiumFile(this.#locations.listPaths(url));
     const text = decodeText(response.data);
-    if (/^\s*#EXTM3U/.test(text)) this.ladder = readHlsLadder(text, isPremiumPlaylist);
+    if (/^\s*#EXTM3U/.test(text)) this.ladder = readHlsLadder(text, response.url, isPremiumPlaylist);
     else if (this.#options.rewrittenPlaylists)
       this.ladder = await readStitchedLadder(text, response.url, isPremiumFile);
     else this.ladder = await readDashLadder(text, isPremiumRepresentation);

@@ -130,9 +130,20 @@ export class Manifest {
   }
 
   /** Whether any byte of the file `path` is in a premium track. */
-  async isPremiumFile(path: string): Promise<boolean> {
+  isPremiumFile(path: string): Promise<boolean> {
+    return this.#hasChunkIn(path, (track) => track.isPremium);
+  }
+
+  /** Whether a premium rendition may need `path`. The manifest does not tell whose an init section is. */
+  async mayPremiumNeed(path: string): Promise<boolean> {
+    const isFree = ({ isPremium, kind }: Track) => !isPremium && kind !== "auxiliary";
+    if (!this.hasPremiumTrack || this.tracks.some((track) => isFree(track) && track.name === path)) return false;
+    return (await this.isPremiumFile(path)) || !(await this.#hasChunkIn(path, isFree));
+  }
+
+  async #hasChunkIn(path: string, isMatch: (track: Track) => boolean): Promise<boolean> {
     for (const page of this.#findPages(path, { start: 0, end: Infinity })) {
-      if (page.track.isPremium && (await this.#loadPage(page)).chunks.some((chunk) => chunk.path === path)) return true;
+      if (isMatch(page.track) && (await this.#loadPage(page)).chunks.some((chunk) => chunk.path === path)) return true;
     }
     return false;
   }

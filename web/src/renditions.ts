@@ -1,10 +1,13 @@
 // Reads the renditions of a top playlist. It reads no more of either format than a Ladder needs.
-import { getValue } from "./keys.js";
+import { defineVariables, expandVariables, getValue } from "./keys.js";
 import { Ladder, type MediaType, type Rendition } from "./ladder.js";
 import { parseXml } from "./xml.js";
 
-/** Returns the ladder of a multivariant playlist. */
-export function readHlsLadder(text: string, isPremiumPlaylist: (uri: string) => boolean): Ladder {
+/** Returns the ladder of the multivariant playlist `source` at `url`. */
+export function readHlsLadder(source: string, url: string, isPremiumPlaylist: (uri: string) => boolean): Ladder {
+  const variables = new Map<string, string>();
+  defineVariables(source, url, variables);
+  const text = expandVariables(source, variables);
   /** The URI of the rendition that a player selects first in each audio group. */
   const audioUris = new Map<string, string>();
   for (const line of text.match(/^#EXT-X-MEDIA:.*/gm) ?? []) {
@@ -55,7 +58,7 @@ export function readHlsLadder(text: string, isPremiumPlaylist: (uri: string) => 
 
 /** Returns the ladder of a signed MPD. `isPremiumRepresentation` is given "ID" and "ID period=NUMBER". */
 export function readDashLadder(text: string, isPremiumRepresentation: (name: string) => boolean): Promise<Ladder> {
-  const mpd = new DOMParser().parseFromString(text, "application/xml");
+  const mpd = parseXml(text);
   const periods: (Element | null)[] = Array.from(mpd.querySelectorAll("Period"));
   return classifyRepresentations(mpd, (element) =>
     [element.id, `${element.id} period=${periods.indexOf(element.closest("Period")) + 1}`].some(

@@ -28,6 +28,17 @@ describe("a page's entitlement", { skip: findSkipReason("chrome"), concurrency: 
       text.replace(/BANDWIDTH=(\d+)/g, (match, peak) => `${match},AVERAGE-BANDWIDTH=${peak >> 2}`);
     const edits = { "main.mpd": splitSet, "master.m3u8": addAverages };
     await publishTitle(site.cluster, "split", { form: "ladder", edits, flags: ["--premium", "media_2.m3u8"] });
+    // dash.js cannot tell these two AdaptationSets apart.
+    const removeIds = (text) =>
+      splitSet(text)
+        .replace(/<AdaptationSet id="\d+"/g, "<AdaptationSet")
+        .replace(/avc1\.\w+/g, "avc1.42c00d");
+    await publishTitle(site.cluster, "no-ids", {
+      form: "ladder",
+      edits: { "main.mpd": removeIds },
+      flags: ["--premium", "media_2.m3u8"],
+    });
+    await publishTitle(site.cluster, "free", { form: "short" });
   });
   after(async () => {
     await site?.stop();
@@ -104,16 +115,49 @@ describe("a page's entitlement", { skip: findSkipReason("chrome"), concurrency: 
     });
   }
 
-  test("moves dash.js into an AdaptationSet that is all premium, and out of it", async (t) => {
-    const viewer = await (await createViewer(t, { player: "dash", title: "split" })).open(browser);
-    await waitForHeight(viewer, STANDARD_HEIGHT);
-    await viewer.waitUntil("it is connected", ({ statistics }) => statistics?.connected);
-    await site.cluster.run("grant-quality", viewer.account, "22s", "--reference", viewer.account);
-    await viewer.page.evaluate(() => window.chunkpay.getQuote());
-    await waitForHeight(viewer, PREMIUM_HEIGHT);
-    await waitForHeight(viewer, STANDARD_HEIGHT);
-    assert.deepEqual([viewer.state.errors, viewer.state.fatalErrors], [[], []]);
-  });
+  for (const [name, title, refusedPattern] of [
+    ["the playlist of a free rendition", "premium", /media_0/],
+    ["a free segment", "premium", /chunk-stream0/],
+    ["a title without premium", "free", /init-stream0/],
+  ]) {
+    test(`is not sent after a refusal of ${name}`, async (t) => {
+      const viewer = await (await createViewer(t, { hlsConfig: { startLevel: 1 } })).open(browser);
+      await viewer.waitForPosition(0.1);
+      await viewer.page.evaluate(() => void (window.player.loadLevel = 1));
+      await buyPremium(viewer);
+      Object.assign(viewer.config, {
+        url: `${viewer.cdn.url}/${title}/master.m3u8`,
+        hlsConfig: { autoStartLoad: false },
+      });
+      viewer.config.options.title = title;
+      await viewer.page.reload();
+      const isReady = () => window.chunkpay?.entitlement && window.player.levels.length > 0;
+      await viewer.waitUntil("it has the stored entitlement", () => viewer.page.evaluate(isReady));
+      viewer.cdn.intercept = ({ path }) => refusedPattern.test(path) && { status: 403 };
+      await viewer.page.evaluate(() => {
+        window.player.startLevel = window.player.loadLevel = 0;
+        window.player.startLoad();
+      });
+      await viewer.waitUntil("it reports the refusal", () => viewer.errorCodes.includes("origin_forbidden"));
+      assert.deepEqual(
+        viewer.cdn.requests.filter((request) => request.status === 403 && readToken(request)).map(({ url }) => url),
+        [],
+      );
+    });
+  }
+
+  for (const title of ["split", "no-ids"]) {
+    test(`moves dash.js into an AdaptationSet that is all premium, and out of it, in the title ${title}`, async (t) => {
+      const viewer = await (await createViewer(t, { player: "dash", title })).open(browser);
+      await waitForHeight(viewer, STANDARD_HEIGHT);
+      await viewer.waitUntil("it is connected", ({ statistics }) => statistics?.connected);
+      await site.cluster.run("grant-quality", viewer.account, "22s", "--reference", viewer.account);
+      await viewer.page.evaluate(() => window.chunkpay.getQuote());
+      await waitForHeight(viewer, PREMIUM_HEIGHT);
+      await waitForHeight(viewer, STANDARD_HEIGHT);
+      assert.deepEqual([viewer.state.errors, viewer.state.fatalErrors], [[], []]);
+    });
+  }
 
   for (const player of ["shaka", "videojs"]) {
     test(`is not needed in player ${player} for a free rendition whose peak exceeds the premium average`, async (t) => {

@@ -50,6 +50,13 @@ function formatAudioPlaylist() {
   return `#EXTM3U\n${formatGroup(2, 192_000)}${formatGroup(3, 64_000)}`;
 }
 
+/** Moves Representation 2 into a first AdaptationSet, which differs from the next only in its Representations. */
+function movePremiumFirst(mpd) {
+  const text = mpd.replace(/<AdaptationSet id="\d+"/g, "<AdaptationSet").replace(/avc1\.\w+/g, "avc1.42c00d");
+  const [premium] = /<Representation id="2"[^]*?<\/Representation>/.exec(text);
+  return text.replace(premium, "").replace(/<AdaptationSet[^>]*>/, (tag) => `${tag}${premium}</AdaptationSet>${tag}`);
+}
+
 /** Returns the configuration with which every player starts from an estimate of `bitsPerSecond`. */
 function configureEstimate(bitsPerSecond) {
   const kbps = bitsPerSecond / 1000;
@@ -135,7 +142,6 @@ describe("a premium layout", { skip: findSkipReason("chrome"), concurrency: 6 },
   async function openViewer(t, config, premiumPattern) {
     const viewer = await site.createViewer({ bufferSeconds: 6, ...config });
     t.after(() => viewer.dispose());
-    viewer.cdn.bitsPerSecond = 30e6;
     viewer.cdn.intercept = ({ url }) => premiumPattern.test(url) && !url.includes("entitlement=") && { status: 403 };
     return viewer.open(browser);
   }
@@ -151,16 +157,17 @@ describe("a premium layout", { skip: findSkipReason("chrome"), concurrency: 6 },
   for (const [player, format] of Object.entries(FORMATS).flatMap(([name, all]) =>
     all.map((format) => [name, format]),
   )) {
-    // The first estimate is the one for which the plain player selects the premium rendition.
-    for (const [title, estimate, premiumPattern, bestFreePattern] of [
-      ["premium-0", 600e3, /chunk-stream0/, /chunk-stream2/],
-      ["premium-1", 2.6e6, /chunk-stream1/, /chunk-stream2/],
+    // With the low estimates, the plain player starts with the premium rendition.
+    for (const [title, estimate, premiumPattern, expectedPattern] of [
+      ["premium-0", 600e3, /chunk-stream0/, /chunk-stream1/],
+      ["premium-1", 2.6e6, /chunk-stream1/, /chunk-stream0/],
+      ["premium-1", 20e6, /chunk-stream1/, /chunk-stream2/],
       ["lower-codec", 20e6, /chunk-stream[23]/, /chunk-stream1/],
       ["equal-codec", 20e6, /chunk-stream[23]/, /chunk-stream1/],
     ]) {
-      test(`${player} with ${format} reaches the best free rendition of ${title}, and requests no premium one`, async (t) => {
+      test(`${player} with ${format} plays the best free rendition of ${title} for ${estimate} bit/s`, async (t) => {
         const viewer = await openViewer(t, { title, player, format, ...configureEstimate(estimate) }, premiumPattern);
-        await waitForRequest(viewer, bestFreePattern);
+        await waitForRequest(viewer, expectedPattern);
         await viewer.waitForPosition(2);
         assertNoRefusal(viewer);
       });
@@ -174,6 +181,31 @@ describe("a premium layout", { skip: findSkipReason("chrome"), concurrency: 6 },
         assertNoRefusal(viewer);
       });
     }
+  }
+
+  for (const [name, player, format, edits] of [
+    ["a first AdaptationSet without an ID", "dash", "dash", { "main.mpd": movePremiumFirst }],
+    ["an MPD that starts with a line end", "dash", "dash", { "main.mpd": (text) => `\n${text}` }],
+    [
+      "a URI with a variable",
+      "shaka",
+      "hls",
+      {
+        "master.m3u8": (text) =>
+          text
+            .replace("#EXTM3U", '$&\n#EXT-X-DEFINE:NAME="index",VALUE="2"')
+            .replace("media_2", () => "media_{$index}"),
+      },
+    ],
+  ]) {
+    test(`${player} avoids the premium rendition of ${name}`, async (t) => {
+      const title = name.replaceAll(" ", "-").toLowerCase();
+      await publishTitle(site.cluster, title, { form: "ladder", edits, flags: ["--premium", "media_2.m3u8"] });
+      const viewer = await openViewer(t, { title, player, format, ...configureEstimate(20e6) }, /chunk-stream2/);
+      await waitForRequest(viewer, /chunk-stream[12]/);
+      await viewer.waitForPosition(2);
+      assertNoRefusal(viewer);
+    });
   }
 
   /** Like `openViewer`, and waits until the page requests a premium segment with an entitlement of 30 s. */

@@ -9,7 +9,10 @@ const formatVariant = (uri, bandwidth, attributes = "") =>
   `#EXT-X-STREAM-INF:BANDWIDTH=${bandwidth}${attributes}\n${uri}\n`;
 const formatAudio = (group, uri, attributes = "") =>
   `#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="${group}",NAME="${uri}",URI="${uri}"${attributes}\n`;
-const readLadder = (...lines) => readHlsLadder(`#EXTM3U\n${lines.join("")}`, (uri) => uri.startsWith("premium"));
+const readLadder = (...lines) =>
+  readHlsLadder(`#EXTM3U\n${lines.join("")}`, "https://cdn.invalid/main.m3u8?tier=premium", (uri) =>
+    uri.startsWith("premium"),
+  );
 const listLocked = (ladder, bitrates) => bitrates.filter((bitrate) => ladder.isPremium("video", bitrate));
 
 const AUDIO_VARIANTS = [
@@ -25,6 +28,14 @@ test("a premium variant above the free ones sets the limit", () => {
 test("a free variant above a premium one is not locked, and an unknown one is", () => {
   const ladder = readLadder(formatVariant("premium.m3u8", 300), formatVariant("free.m3u8", 900));
   assert.deepEqual(listLocked(ladder, [200, 300, 600, 900]), [300, 600]);
+});
+
+test("variables in a URI are expanded", () => {
+  const definitions = '#EXT-X-DEFINE:NAME="directory",VALUE="premium"\n#EXT-X-DEFINE:QUERYPARAM="tier"\n';
+  const variants = ["free", "{$directory}", "{$tier}"].map((name, index) =>
+    formatVariant(`${name}/a.m3u8`, 900 - index),
+  );
+  assert.deepEqual(listLocked(readLadder(definitions, ...variants), [900, 899, 898]), [899, 898]);
 });
 
 test("a variant whose default audio is premium is locked", () => {

@@ -134,6 +134,17 @@ describe("the keys of a stitched playlist", { skip: findSkipReason("chrome"), co
     assert.equal(await waitForAdmission(viewer), true);
   });
 
+  test("an outage of the key table delays the playlist, and does not refuse it", async (t) => {
+    let isDown = true;
+    const failTable = ({ path }) => (isDown && path.includes("keys-") ? { status: 503 } : undefined);
+    const listLines = () => [formatMap("encrypted"), AES_TAG, formatSegment("encrypted", 1)];
+    const viewer = await (await createViewer(t, { title: "encrypted" }, listLines, failTable)).open(browser);
+    await viewer.waitUntil("it reports the outage", () => viewer.errorCodes.includes("failed"));
+    isDown = false;
+    await viewer.waitForPosition(0.5);
+    assert.deepEqual([viewer.errorCodes, viewer.state.fatalErrors], [["failed"], []]);
+  });
+
   test("an advert gets no key of the stitcher", async (t) => {
     const listLines = (advertUrl) => [formatMap("clear"), AES_TAG, formatSegment(`${advertUrl}/clear`, 1)];
     const viewer = await createViewer(t, { title: "clear" }, listLines);

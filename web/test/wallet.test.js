@@ -362,6 +362,26 @@ describe("the wallets of a browser", { skip: findSkipReason("chrome"), concurren
     assert.equal(await readCash(device.account), CASH - 7 * QUALITY_PRICE);
   });
 
+  test("the event balance keeps the charge of a payment that a closed tab left", async (t) => {
+    const device = await createDevice(t);
+    await site.cluster.run("deposit", device.account, CASH);
+    const tab = await interruptSpend(device);
+    const laterTab = await device.openTab();
+    await waitForConnection(laterTab);
+    await laterTab.page.evaluate(async () => {
+      window.cashValues = [(await window.chunkpay.getBalance()).cash];
+      window.chunkpay.on("balance", ({ cash }) => window.cashValues.push(cash));
+    });
+    await tab.page.close();
+    await laterTab.waitUntil("it reports the outcome", ({ spendStates }) => spendStates.at(-1) === "completed");
+    const cashValues = await laterTab.page.evaluate(async () => {
+      // The event balance follows the event statistics of each tick.
+      for (let tick = 0; tick < 3; tick++) await new Promise((resolve) => window.chunkpay.on("statistics", resolve));
+      return window.cashValues.filter((cash, index) => cash !== window.cashValues[index - 1]);
+    });
+    assert.deepEqual(cashValues, [CASH, CASH - 7 * QUALITY_PRICE]);
+  });
+
   test("a purchase succeeds after the site's data was cleared, and a failed save is reported", async (t) => {
     const device = await createDevice(t);
     await site.cluster.run("deposit", device.account, CASH);

@@ -211,8 +211,8 @@ func newLockedError(titlePath string) error {
 	return fmt.Errorf("%s belongs to a premium rendition, which needs an entitlement that has not expired: %w", titlePath, manifest.ErrForbidden)
 }
 
-// repeatWithEntitlement runs read, which the CDN has refused, so that its requests for titlePath have the entitlement.
-// A CDN may guard the whole directory of a premium rendition, which also holds its playlist and init section.
+// repeatWithEntitlement runs read, which the CDN has refused, so that its requests for titlePath have the entitlement
+// unless that is a free rendition's. A CDN may guard the whole directory of a premium rendition, with its playlist and init section.
 func (v *Viewer) repeatWithEntitlement(titlePath string, read func() error) error {
 	v.entitlements.guardedPaths.Store(titlePath, true)
 	err := read()
@@ -229,7 +229,11 @@ func (v *Viewer) authorizeRequest(request *http.Request, titlePath string) error
 		return nil
 	}
 	_, isGuarded := v.entitlements.guardedPaths.Load(titlePath)
-	if isPremium, err := v.Title.IsPremiumFile(request.Context(), titlePath); err != nil || !isPremium && !isGuarded {
+	checkPath := v.Title.IsPremiumFile
+	if isGuarded {
+		checkPath = v.Title.MayPremiumNeed
+	}
+	if needsEntitlement, err := checkPath(request.Context(), titlePath); err != nil || !needsEntitlement {
 		return err
 	}
 	entitlement := v.getEntitlement(request.Context())

@@ -3,6 +3,7 @@ package watch_test
 import (
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -106,4 +107,38 @@ func TestEntitlementIsAddedIfACDNGuardsThePremiumDirectory(t *testing.T) {
 	fixture := newFixture(t, content.URL+"/t/")
 	fixture.options.Entitlement = &payword.Entitlement{ExpiresAt: time.Now().Add(time.Hour).Unix()}
 	requirePlayback(t, fixture.startEntry(t), "free init premium")
+}
+
+func TestRefusedFreeFileGetsNoEntitlement(t *testing.T) {
+	for _, refusedPath := range []string{"/t/sd.m3u8", "/t/sd.ts"} {
+		t.Run(refusedPath, func(t *testing.T) {
+			content := startCDN(t)
+			content.addFiles("/t/", signFiles(t, map[string]string{
+				"master.m3u8": "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nsd.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=2\nhd.m3u8\n",
+				"sd.m3u8":     formatMedia("sd.ts"), "sd.ts": "free", "hd.m3u8": formatMedia("hd.ts"), "hd.ts": "premium",
+			}, "hd.m3u8"))
+			var refusalCount atomic.Int32
+			content.setIntercept(func(writer http.ResponseWriter, request *http.Request) bool {
+				if request.URL.Path != refusedPath {
+					return false
+				}
+				if request.URL.Query().Has(manifest.EntitlementParameter) {
+					t.Errorf("the request for %s has the entitlement", refusedPath)
+				}
+				refusalCount.Add(1)
+				writer.WriteHeader(http.StatusForbidden)
+				return true
+			})
+			fixture := newFixture(t, content.URL+"/t/")
+			fixture.options.Entitlement = &payword.Entitlement{ExpiresAt: time.Now().Add(time.Hour).Unix()}
+			url := listURLs(t, fixture.startEntry(t))[0]
+			if refusedPath == "/t/sd.ts" {
+				url = listURLs(t, url)[0]
+			}
+			requireStatus(t, url, http.StatusForbidden)
+			if refusalCount.Load() == 0 {
+				t.Errorf("%s was not requested", refusedPath)
+			}
+		})
+	}
 }

@@ -6,6 +6,7 @@ const MEDIA_TYPES = ["video", "audio"] as const;
 
 /** The methods by which dash.js chooses the first track of a period. */
 interface MediaController {
+  addTrack(track: MediaInfo): void;
   setInitialMediaSettingsForType(type: string, period: { id: string }): void;
   getCurrentTrackFor(type: string, periodId: string): MediaInfo | null;
   getTracksFor(type: string, periodId: string): MediaInfo[];
@@ -25,8 +26,7 @@ interface AbrController {
 /** Hides from the rules of `player` the premium Representations that `maxBitrate` cannot, since a free one is higher. */
 export function lockRepresentations(player: MediaPlayerClass, getLockedLadder: () => Ladder | undefined): void {
   const isLocked = ({ mediaInfo, bandwidth, codecs }: Representation) =>
-    (mediaInfo?.type === "video" || mediaInfo?.type === "audio") &&
-    getLockedLadder()?.isPremium(mediaInfo.type, bandwidth, codecs ?? "");
+    mediaInfo && isMediaType(mediaInfo.type) && getLockedLadder()?.isPremium(mediaInfo.type, bandwidth, codecs ?? "");
   player.extend(
     "AbrController",
     function (this: { parent: AbrController }): AbrController {
@@ -53,6 +53,7 @@ export function lockRepresentations(player: MediaPlayerClass, getLockedLadder: (
 /** Returns the function that takes each new locked ladder, and moves `player` into or out of a track that is all premium. */
 export function followLimit(
   player: MediaPlayerClass,
+  hasPremium: () => boolean,
   isEntitled: () => boolean,
 ): (lockedLadder: Ladder | undefined) => void {
   let locked: Ladder | undefined;
@@ -98,9 +99,24 @@ export function followLimit(
     function (this: { parent: MediaController }): Partial<MediaController> {
       const parent = { ...this.parent };
       return {
+        addTrack(track) {
+          // An AdaptationSet need not have an ID, and dash.js drops a track that differs only in its Representations.
+          const isEqual = (other: MediaInfo) =>
+            other.id === track.id &&
+            other.index !== track.index &&
+            other.codec === track.codec &&
+            describeContent(other) === describeContent(track);
+          if (
+            hasPremium() &&
+            isMediaType(track.type) &&
+            parent.getTracksFor(track.type, track.streamInfo?.id ?? "").some(isEqual)
+          )
+            track.id = `index ${track.index}`;
+          parent.addTrack(track);
+        },
         setInitialMediaSettingsForType(type, period) {
           parent.setInitialMediaSettingsForType(type, period);
-          if (!locked || (type !== "video" && type !== "audio")) return;
+          if (!locked || !isMediaType(type)) return;
           const current = parent.getCurrentTrackFor(type, period.id);
           const replacement = current && findReplacement(type, current, parent.getTracksFor(type, period.id));
           if (replacement) parent.setTrack(replacement, { noSettingsSave: true });
@@ -119,6 +135,10 @@ export function followLimit(
       // It throws until the stream is initialized.
     }
   };
+}
+
+function isMediaType(type: string | null): type is MediaType {
+  return type === "video" || type === "audio";
 }
 
 /** Tracks with equal results have the same content. */

@@ -77,7 +77,11 @@ function installHooks(getChunkpay: () => Chunkpay, player: MediaPlayerClass): Pl
     pageLimitsKbps[type] = lockedBitsPerSecond === undefined ? undefined : pageLimitKbps;
   };
   lockRepresentations(player, () => lockedLadder);
-  const selectTracks = followLimit(player, () => getChunkpay().entitlement !== undefined);
+  const selectTracks = followLimit(
+    player,
+    () => getChunkpay().ladder.hasPremium,
+    () => getChunkpay().entitlement !== undefined,
+  );
   // dash.js has no event for its destruction.
   const destroy = player.destroy.bind(player);
   player.destroy = () => {
@@ -133,6 +137,9 @@ function createLoader(
       const loadedBefore = reportedBytes;
       let reportedAt = performance.now();
       const handleProgress = ({ lengthComputable, loaded, total }: ProgressEvent) => {
+        // dash.js needs two events, unless it finds the response in Resource Timing under its own URL.
+        if (reportedBytes === 0 && loaded === total && httpRequest.url !== url)
+          customData.onprogress?.({ lengthComputable, loaded: 0, total, time: 1 });
         const time = Math.max(performance.now() - reportedAt, 1);
         [reportedAt, reportedBytes] = [performance.now(), loadedBefore + loaded];
         customData.onprogress?.({ lengthComputable, loaded: reportedBytes, total: loadedBefore + total, time });

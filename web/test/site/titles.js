@@ -11,6 +11,7 @@ export const HEIGHTS = [36, 54, 72];
 const FORMS = {
   simple: { kilobitRates: { 54: 1500 } },
   ladder: { kilobitRates: { 36: 400, 54: 1500, 72: 4000 } },
+  "small-ladder": { kilobitRates: { 36: 30, 54: 60 } },
   "single-file": { kilobitRates: { 54: 1500 }, flags: ["-single_file", "1"] },
   "8-mbit": { kilobitRates: { 54: 8000 } },
   short: { kilobitRates: { 54: 400 }, seconds: 12 },
