@@ -18,7 +18,9 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/viewer/peerwire"
 	"github.com/novellastream/chunkpay/manifest"
+	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
+	"github.com/novellastream/chunkpay/test/fakeservice"
 )
 
 var everyMessage = []protocol.Message{
@@ -115,9 +117,24 @@ func (f *messageForger) attackPair(prototype protocol.Message) (hasPair bool) {
 			payload := codec.Append(nil, f.drawOffer())
 			_ = f.attacker.client.SendSignal(address, kind, payload[:len(payload)>>f.IntN(2)]) // The client refuses some itself.
 		}
+		f.releaseChains(address)
 		return true
 	}
 	return false
+}
+
+// releaseChains sends the victim a release with a false last token for the first chain, which
+// is an honest viewer's if there is one, and for the attacker's.
+func (f *messageForger) releaseChains(address client.PeerID) {
+	var chains []*fakeservice.Chain
+	f.victim.swarm.Update(func() { chains = slices.Clone(f.victim.swarm.Chains) })
+	for position, chain := range chains {
+		if position == 0 || chain.Terms.Payer == f.attacker.client.Account() {
+			release, indexes := payword.Commitment{Terms: chain.Terms}, []uint16{0, 1, chain.Terms.Length, math.MaxUint16}
+			copy(release.Signature[:], codec.Append(nil, &client.Payment{Chain: chain.Terms.Chain, Index: indexes[position%len(indexes)]}))
+			_ = f.attacker.client.SendSignal(address, protocol.SignalRelease, codec.Append(nil, &release))
+		}
+	}
 }
 
 // runAttack waits for a pair between the two, attacks it, and ends the attacker.
