@@ -9,5 +9,14 @@ Found by a review (a model) of [loosened tests](K93-loosened-fault-tests.md). It
 
 **Cause.** The controller cannot tell a pause from a queue at once, so it holds its rate while the delay is ambiguous.
 
+**Attempts.** Each of these was run against the model's tests, and none was kept, since each fails cases that pass today.
+
+| Change | Result |
+| --- | --- |
+| A cut keeps at least 35% of the rate, not 50% | It yields within 15 s, but the lowest usage falls to 25% |
+| A cut keeps at least 65% | One case rises from 33 to 49%, but another falls to 39%, and yielding takes over 20 s |
+| A pause counts up to 55 ms, not 40 | The lowest usage stays 33%, and four more cases miss their limits on usage or delay |
+| The rate grows by 5% a second after a cut, not 2.5% | The lowest usage stays 33%, and one more case misses those limits |
+
 **Tests.** `TestUplinkYieldsToAQueueDespitePauses` and `TestUplinkYieldsToAStandingQueueDespitePauses` have their original limits. Three and two of their cases are expected failures,
 and must still reach 30% and 20 s.
