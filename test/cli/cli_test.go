@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
 )
 
@@ -177,6 +178,20 @@ func TestEveryRewrittenNumberConflictsWithItsOriginal(t *testing.T) {
 		s.expectBalance("bob", balance{Cash: 11})
 		s.expectSuccess("pay-invoices invoices.csv", "")
 		s.expectFailure("pay-invoices saved-invoices.csv", "line 2: conflict")
+	})
+}
+
+func TestConsecutiveLongNumbersAreDistinctReferences(t *testing.T) {
+	s := shell{t, t.TempDir()}
+	s.runWhileUp(func() {
+		s.expectSuccess("deposit bob 1 --reference 2027010900000009", "")
+		output, err := s.newCommand("deposit bob 2 --reference 2027010900000010").CombinedOutput()
+		testutil.ExpectBug(t, "K273", err)
+		if !strings.Contains(string(output), "conflict") {
+			t.Errorf("the refusal is %q, expected a conflict", output)
+		}
+		s.expectSuccess("deposit bob 2 --reference r2027010900000010", "")
+		s.expectBalance("bob", balance{Cash: 3})
 	})
 }
 
