@@ -11,6 +11,19 @@ import (
 	"github.com/novellastream/chunkpay/payword"
 )
 
+func (h *harness) findAccountShard(subject string) any {
+	return testutil.Must(h.admin.GetAccount(h.ctx, subject)).Shard
+}
+
+// createAccountsOnTwoShards returns a funded payer, and an account of another shard.
+func (h *harness) createAccountsOnTwoShards() (payer device, subject string) {
+	payer = h.connectDevice(h.createAccount(payword.Allowance, ampleFunds), 0)
+	for subject = payer.subject; h.findAccountShard(subject) == h.findAccountShard(payer.subject); {
+		subject = h.createAccount(payword.Cash, 0)
+	}
+	return payer, subject
+}
+
 // The archive of one shard ends before a chain's redemption. The wallet still has the tokens, as that of a
 // page does which has closed before the reply.
 func TestWalletReportsTheOutcomeOfARestore(t *testing.T) {
@@ -20,16 +33,11 @@ func TestWalletReportsTheOutcomeOfARestore(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			h := startCluster(t)
-			findShard := func(subject string) any { return testutil.Must(h.admin.GetAccount(h.ctx, subject)).Shard }
-			payer := h.connectDevice(h.createAccount(payword.Allowance, ampleFunds), 0)
-			subject := payer.subject
-			for findShard(subject) == findShard(payer.subject) {
-				subject = h.createAccount(payword.Cash, 0)
-			}
+			payer, subject := h.createAccountsOnTwoShards()
 			h.requireOutput("backup", true, "Archived")
-			earlierArchive, shortShard := t.TempDir(), findShard(subject)
+			earlierArchive, shortShard := t.TempDir(), h.findAccountShard(subject)
 			if keepsCredit {
-				shortShard = findShard(payer.subject)
+				shortShard = h.findAccountShard(payer.subject)
 			}
 			shardPath := fmt.Sprintf("archive/shard-%04d", shortShard)
 			copyPaths(t, earlierArchive, os.DirFS(h.Config.Directory), shardPath)
@@ -73,14 +81,9 @@ func TestWalletReportsTheOutcomeOfARestore(t *testing.T) {
 func TestTokensThatARestoreHasKeptAreNotLost(t *testing.T) {
 	t.Parallel()
 	h := startCluster(t)
-	findShard := func(subject string) any { return testutil.Must(h.admin.GetAccount(h.ctx, subject)).Shard }
-	payer := h.connectDevice(h.createAccount(payword.Allowance, ampleFunds), 0)
-	subject := payer.subject
-	for findShard(subject) == findShard(payer.subject) {
-		subject = h.createAccount(payword.Cash, 0)
-	}
+	payer, subject := h.createAccountsOnTwoShards()
 	h.requireOutput("backup", true, "Archived")
-	earlierArchive, shardPath := t.TempDir(), fmt.Sprintf("archive/shard-%04d", findShard(payer.subject))
+	earlierArchive, shardPath := t.TempDir(), fmt.Sprintf("archive/shard-%04d", h.findAccountShard(payer.subject))
 	copyPaths(t, earlierArchive, os.DirFS(h.Config.Directory), shardPath)
 
 	wallet := new(client.MemoryStore)
