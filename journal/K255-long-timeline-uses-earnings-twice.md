@@ -9,7 +9,19 @@ The expiry of a gift had the same mistake, after which a correction took earned 
 
 **Fix.** In a replay, a correction or an expiry keeps what it has taken, and the tokens use the account's other credit. The billing history loses that use, so that a chargeback does not take the deposit again.
 
-**What remains.** Another tester (a model) showed that the move can raise a chargeback which had answered 0 with nothing pending. Without the disputed deposit, the replay lets an earlier correction take the deposit that funded the chain,
-whose tokens then become debt. No fix has been tried. A chargeback could be capped at the most that it has announced. `TestLongTimelineRaisesNoChargebackThatHasEnded` is expected to fail.
+**Second symptom.** Another tester (a model) showed that the move can raise a chargeback which had answered 0 with nothing pending. Without the disputed deposit, the replay let an earlier correction take the deposit that funded the chain,
+whose tokens then became debt. A chargeback that was sent after the move had the same mistake, so a cap at the announced amount alone would not have been enough.
 
-**Tests.** `TestLongTimelineUsesEarningsAndCorrectedDepositsOnce` and `TestLongTimelineUsesNoGiftThatHasExpired`. The tester's script passes.
+**Second fix.** It has three parts.
+
+- The billing history records the escrow that such a correction has left, and every replay leaves it too. The history does not say which deposit funded the chain, so this errs in the account's favour, and the chargeback reports the difference as `shortfall`.
+- A move holds each chargeback of the timeline between what it has taken and the most that it has announced.
+- If the replay then gives less than the chargeback has taken, later chargebacks charge that much less use. Without this part, 5 of 30,000 seeded histories took a deposit twice. Dropping the recorded escrow in that case did not help, because the move past a deposit has the same effect.
+
+**Measured.** In 9,000 seeded histories with a full timeline, 15 results left their announced range before the fix, and none with the first two parts. The move itself stays, as the manual states it: tokens can count against a later deposit than the one that funded them,
+so a total can differ from that of an unbounded timeline. That was against the account in 62 comparisons before the fix, and in 3 with the first two parts.
+
+**Cost.** A billing history takes 8 bytes more, and a chargeback replays it twice more. The snapshot of version 4 changes, which was never released.
+
+**Tests.** `TestLongTimelineUsesEarningsAndCorrectedDepositsOnce` and `TestLongTimelineUsesNoGiftThatHasExpired` show the first fix. `TestLongTimelineRaisesNoChargebackThatHasEnded`, `TestChargebackAfterALongTimelineChargesNoTokensOfAnotherDeposit`,
+`TestLongTimelineTakesNoDepositTwiceInTwoChargebacks` and `TestSeededLongTimelinesKeepTheirRangesAndTakeEachDepositOnce` show the second. Both testers' scripts pass.

@@ -31,6 +31,8 @@ type billingHistory struct {
 	baseDeposits int64
 	// droppedOverlap is the most that dropped records can have taken of earlier deposits, or paid for again.
 	droppedOverlap int64
+	// overcharge is what chargebacks had taken beyond their replays when their chains were moved. Later ones charge that much less use.
+	overcharge int64
 	// use followed the last record, and left deposits. Invariant: a replay ends with deposits.
 	use, deposits int64
 	// firstNumber and lastNumber are indexes of billingRecords plus 1, or 0.
@@ -48,13 +50,16 @@ const (
 	// billingTopUp raises the deposits to a level, and billingLowering lowers them to it.
 	billingTopUp
 	billingLowering
+	// billingDetachedCorrection is a correction that precedes the tokens of chains which were open at its time.
+	// It leaves the deposits that those chains may use.
+	billingDetachedCorrection
 )
 
 // billingRecord is one operation of a billingHistory.
 type billingRecord struct {
 	// use preceded the operation.
 	use, amount int64
-	// fingerprint is that of a deposit's reference, or 0.
+	// fingerprint is that of a deposit's reference, the escrow of a billingDetachedCorrection, or 0.
 	fingerprint uint64
 	// nextNumber continues the list of the history, or that of state.freeBillingRecordNumber.
 	nextNumber uint32
@@ -86,6 +91,8 @@ func (r *replayState) applyOperation(record *billingRecord) {
 		r.deposits = max(r.deposits, record.amount)
 	case record.kind == billingLowering:
 		r.deposits = min(r.deposits, record.amount)
+	case record.kind == billingDetachedCorrection:
+		r.deposits = max(min(r.deposits, int64(record.fingerprint)), r.deposits+record.amount)
 	}
 }
 
@@ -160,6 +167,17 @@ func (h *loadedHistory) replayStoredRecords() int64 {
 	return stored.replayRecords().deposits
 }
 
+// replayWithoutEscrow is replayRecords with corrections that leave nothing to open chains.
+func (h *loadedHistory) replayWithoutEscrow() replayState {
+	other := loadedHistory{billingHistory: h.billingHistory, records: slices.Clone(h.records)}
+	for index := range other.records {
+		if record := &other.records[index]; record.kind == billingDetachedCorrection {
+			record.kind = billingAddition
+		}
+	}
+	return other.replayRecords()
+}
+
 // findRecord returns the index of the deposit with fingerprint, or -1.
 func (h *loadedHistory) findRecord(fingerprint uint64) int {
 	return slices.IndexFunc(h.records, func(record billingRecord) bool { return record.fingerprint == fingerprint })
@@ -196,6 +214,8 @@ func (h *loadedHistory) recordStep(step *timelineStep, deposits, change int64, o
 		h.trimUncoveredAmounts()
 		added.amount -= h.removeTokens(change, step.countedTokens)
 		added.amount -= h.removeLatestUse(added.amount)
+	} else if escrow := min(step.limit, deposits+change); step.isDetached && escrow > 0 {
+		added.kind, added.fingerprint = billingDetachedCorrection, uint64(escrow)
 	}
 	h.appendRecord(added)
 	h.use, h.deposits = moved, h.deposits-moved

@@ -52,7 +52,7 @@ func (s *Shard) chargeReleasedEscrow(t *timeline, lotNumber uint32) {
 // omitDeposit removes the deposit of the chargeback step, and returns what that takes.
 // If the history does not reach back to the deposit, that is a lower bound, and shortfall may be missing.
 func (h *loadedHistory) omitDeposit(step *timelineStep) (amount, shortfall int64) {
-	before := h.replayRecords()
+	before, beforeWithoutEscrow := h.replayRecords(), h.replayWithoutEscrow()
 	ownIndex := h.findRecord(step.fingerprint)
 	var unused, doubtful int64
 	if ownIndex >= 0 {
@@ -76,7 +76,22 @@ func (h *loadedHistory) omitDeposit(step *timelineStep) (amount, shortfall int64
 	} else {
 		shortfall += min(doubtful, max(0, unused-fall))
 	}
+	if ownIndex >= 0 || !step.isRecorded {
+		// Without the deposit, the chains of a billingDetachedCorrection may have had no deposits to keep.
+		shortfall += max(0, beforeWithoutEscrow.computeFall(h.replayWithoutEscrow())-fall)
+	}
 	return amount, shortfall
+}
+
+// limitChargeback keeps outcome within the range that a step with isDetached has announced. unusedPart is the part that is not use.
+func (h *loadedHistory) limitChargeback(step *timelineStep, outcome *stepOutcome, unusedPart int64) {
+	deducted := min(h.overcharge, outcome.taken-unusedPart)
+	h.overcharge, outcome.taken, outcome.shortfall = h.overcharge-deducted, outcome.taken-deducted, outcome.shortfall+deducted
+	if step.isDetached {
+		h.overcharge += max(0, step.taken-outcome.taken)
+		outcome.taken = max(step.taken, min(outcome.taken, step.limit))
+		outcome.shortfall = max(0, min(outcome.shortfall, step.limit-outcome.taken))
+	}
 }
 
 // deductEarlierLists applies the corrections and top-ups that op.Version3 listed after the deposit of

@@ -164,9 +164,32 @@ func TestLongTimelineRaisesNoChargebackThatHasEnded(t *testing.T) {
 	}
 	a.redeemChain(terms, 1, true)
 	a.drainOutboxes()
-	var violation error
-	if debt := a.getBalance(a.account).Debt; debt != 0 {
-		violation = fmt.Errorf("the debt is %d, expected 0", debt)
-	}
-	testutil.ExpectBug(t, "K255", violation)
+	expectEqual(t, "debt", a.getBalance(a.account).Debt, 0)
+	a.expectReclaim(chargeback, 0, op.Reclaim{})
+}
+
+// The paid deposit has funded the chain. The ledger no longer knows that, so it reports the tokens as shortfall.
+func TestChargebackAfterALongTimelineChargesNoTokensOfAnotherDeposit(t *testing.T) {
+	a := newOracleAccount(newOracleFixture(t), 0)
+	a.fundAccount(a.account, payword.Cash, 400)
+	terms := a.escrowAmount(400, 1)
+	chargeback := a.depositDisputable(payword.Cash, 400)
+	a.adjustDeposits(payword.Cash, -800)
+	a.addSteps(maxTimelineLength)
+	a.redeemChain(terms, 1, true)
+	a.expectReclaim(chargeback, 0, op.Reclaim{Shortfall: 400})
+	testutil.RequireNoError(t, compareTotal(a, maxTimelineLength))
+}
+
+// The chain holds earnings. Once it has moved behind the deposits, the replay gives the correction what the first chargeback has taken.
+func TestLongTimelineTakesNoDepositTwiceInTwoChargebacks(t *testing.T) {
+	a := newOracleAccount(newOracleFixture(t), 100)
+	terms := a.escrowAmount(80, 1)
+	first, second := a.depositDisputable(payword.Cash, 100), a.depositDisputable(payword.Cash, 10)
+	a.adjustDeposits(payword.Cash, -90)
+	a.expectReclaim(second, 10, op.Reclaim{})
+	a.addSteps(maxTimelineLength)
+	a.redeemChain(terms, 1, true)
+	a.applyOperation(first)
+	testutil.RequireNoError(t, compareTotal(a, maxTimelineLength+100-80))
 }

@@ -76,6 +76,10 @@ type timelineStep struct {
 	amount      int64
 	// level is that of a top-up or a lowering, and found the allowance with escrow that it was compared with.
 	level, found int64
+	// isDetached is set if detachFirstSteps has moved chains that preceded the step. limit is then the most that
+	// a chargeback has announced, or the escrow that an adjustment has left to those chains.
+	isDetached bool
+	limit      int64
 	// countedTokens has the tokens of the settled chains that a top-up or a lowering found open, or those
 	// that a stepDeposit refunds for a restore. It is replaced, never modified.
 	countedTokens tokenPositions
@@ -237,7 +241,7 @@ func (s *Shard) advanceTimeline(row *accountRow, t *timeline, newLotNumber uint3
 		s.collectSteps(row, t, newLotNumber)
 	}
 	if excess := len(t.steps) - 1 - maxTimelineLength; excess > 0 {
-		if t.detachFirstSteps(excess); needsCollection {
+		if s.detachFirstSteps(t, excess); needsCollection {
 			s.collectSteps(row, t, 0)
 		}
 	}
@@ -292,12 +296,23 @@ func (s *Shard) removeFinalSteps(row *accountRow, t *timeline) {
 
 // detachFirstSteps makes the first count steps final, by moving the open chains before them into the next
 // segment. A correction or an expiry then keeps what it has taken, which leaves those chains funded.
-func (t *timeline) detachFirstSteps(count int) {
+// The move changes the replay of every chargeback, so each is held to the range of its last result.
+func (s *Shard) detachFirstSteps(t *timeline, count int) {
+	var escrow ClassAmounts
 	for index := range count {
 		step := &t.steps[index]
-		t.steps[count].escrow.Add(step.escrow)
+		escrow.Add(step.escrow)
 		if step.escrow = (ClassAmounts{}); step.isCorrection() {
 			step.amount = step.taken
+		}
+		if step.kind == stepAdjustment {
+			step.isDetached, step.limit = true, *escrow.Of(step.class)
+		}
+	}
+	t.steps[count].escrow.Add(escrow)
+	for index := range t.steps {
+		if step := &t.steps[index]; step.kind == stepChargeback {
+			step.isDetached, step.limit = true, step.taken+s.lots.readRow(step.lotNumber-1).value.remaining
 		}
 	}
 }

@@ -68,6 +68,9 @@ func (s *timelineStep) transcode(c *codec.Codec) {
 	}
 	c.Bool(&s.isRecorded)
 	c.Bool(&s.precedesVersion4)
+	if c.Bool(&s.isDetached); s.isDetached {
+		c.Varint(&s.limit)
+	}
 	transcodeNumbers(c, &s.amount, &s.level, &s.found, &s.taken, &s.deposit.amount, &s.deposit.unusedLimit, &s.deposit.unusedMargin, &s.deposit.mayBeCorrected, &s.deposit.shortfall)
 }
 

@@ -201,9 +201,10 @@ func (r *timelineReplay) applyStep(step *timelineStep) stepOutcome {
 		storedDeposits := history.replayStoredRecords()
 		outcome.taken, outcome.shortfall = history.omitDeposit(step)
 		outcome.isFinal = history.findRecord(step.fingerprint) < history.storedCount && history.replayStoredRecords() == storedDeposits
-		unpaidUse := outcome.taken - (*deposits - history.deposits)
-		*deposits = history.deposits
-		account.takeCredit(step.class, unpaidUse)
+		history.limitChargeback(step, &outcome, *deposits-history.deposits)
+		unusedPart := min(outcome.taken, *deposits-history.deposits)
+		*deposits -= unusedPart
+		account.takeCredit(step.class, outcome.taken-unusedPart)
 		return outcome
 	}
 	if step.isRecorded && r.keepsHistories {
