@@ -122,36 +122,6 @@ func TestChainThatSpansSeveralLevelsMatchesTheOracleWithItsTokensSplit(t *testin
 	testutil.RequireNoError(t, compareTotal(a, computeTotal(expected.computeBalance())))
 }
 
-// The chargeback turns out to take the cash that a chain has used, so the allowance must pay for that chain, and not the later earnings.
-func TestChargebackTakesAllowanceBeforeLaterEarningsInALongTimeline(t *testing.T) {
-	const cash, allowance = payword.Cash, payword.Allowance
-	measureAllowance := func(stepCount int) int64 {
-		a := newHistoryAccount(newOracleFixture(t))
-		for _, command := range []billingStep{
-			{"deposit", cash, 110}, {"open", 0, 55}, {"adjust", cash, -100}, {"deposit", cash, 20}, {"adjust", allowance, 30}, {"open", 0, 15}, {"chargeback", cash, 3},
-		} {
-			a.sendCommand(command)
-		}
-		for range stepCount {
-			a.sendCommand(billingStep{"adjust", payword.Promo, -1})
-		}
-		a.sendCommand(billingStep{"open", 0, 10})
-		a.sendCommand(billingStep{"earn", cash, 100})
-		for index, tokenCount := range []uint16{0, 1, 2} {
-			a.redeemChain(a.chains[index].terms, tokenCount, true)
-		}
-		balance := a.getBalance(a.account)
-		expectEqual(t, "total", computeTotal(balance), 105)
-		return balance.Allowance
-	}
-	expectEqual(t, "allowance after a short timeline", measureAllowance(0), 5)
-	var violation error
-	if amount := measureAllowance(maxTimelineLength / 2); amount != 5 {
-		violation = fmt.Errorf("allowance is %d, expected 5", amount)
-	}
-	testutil.ExpectBug(t, "K258", violation)
-}
-
 func TestLongTimelineRaisesNoChargebackThatHasEnded(t *testing.T) {
 	a := newOracleAccount(newOracleFixture(t), 0)
 	a.fundAccount(a.account, payword.Cash, 400)

@@ -160,6 +160,9 @@ func (s *Shard) escrowChain(session *session, row *accountRow, request *op.Chain
 		}
 		return protocol.CodeInsufficientFunds
 	}
+	if payer.flags&flagHasTimeline != 0 && record.class == payword.Cash && !s.timelines[row.key].hasBoundaryCapacity() {
+		return protocol.CodeEscrowLimit
+	}
 	if record.class == payword.Promo && s.version >= op.Version2 {
 		s.ensureFunds(record.payerIndex).promoEscrow += record.value()
 	}

@@ -11,7 +11,7 @@ import (
 // It is replayed with and without those tokens, the ledger takes what is owed in both cases, and the
 // timeline ends when the chains have settled. See journal/tokens-count-at-the-open.md.
 
-// maxTimelineLength bounds the steps of a timeline, and so the time of a replay.
+// maxTimelineLength bounds the steps of a timeline other than stepBoundary, and so the time of a replay.
 const maxTimelineLength = 256
 
 // timeline is the part of an account's history whose outcome depends on open chains. While the account has
@@ -216,9 +216,8 @@ func (s *Shard) addEarnings(row *accountRow, class payword.Class, amount int64) 
 		return
 	}
 	t := s.editTimeline(row)
-	// Cash that a chargeback turns out to have taken was replaced by allowance, and not by later earnings.
-	if last := t.getLastSegment(); t.hasCharge && class == payword.Cash && last.used.Cash+last.escrow.Cash > 0 && len(t.steps) < maxTimelineLength/2 {
-		s.appendStep(t, timelineStep{kind: stepBoundary})
+	if t.hasCharge && class == payword.Cash {
+		s.separateLaterEarnings(t)
 	}
 	if *t.getLastSegment().earned.Of(class) += amount; t.hasCharge {
 		s.advanceTimeline(row, t, 0)
@@ -240,7 +239,7 @@ func (s *Shard) advanceTimeline(row *accountRow, t *timeline, newLotNumber uint3
 	if needsCollection {
 		s.collectSteps(row, t, newLotNumber)
 	}
-	if excess := len(t.steps) - 1 - maxTimelineLength; excess > 0 {
+	if excess := t.countExcessSteps(); excess > 0 {
 		if s.detachFirstSteps(t, excess); needsCollection {
 			s.collectSteps(row, t, 0)
 		}

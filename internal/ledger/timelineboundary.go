@@ -1,0 +1,65 @@
+package ledger
+
+import "slices"
+
+// A segment applies its earnings before its use. Cash that a chargeback turns out to have taken was replaced by
+// allowance, and not by later earnings, so a stepBoundary separates those from a use that may have exceeded the cash.
+// Viewers cause these steps, so they have their own limit, and never end a correction early.
+
+// maxOpenBoundaryCount limits the boundaries that follow an open chain of cash. Of two consecutive boundaries
+// that removeRedundantBoundaries leaves, the second is one of those, so this and maxTimelineLength bound them all.
+const maxOpenBoundaryCount = 128
+
+// mayExceedCash reports whether the use of cash in the segment can be more than its earnings.
+func (s *segment) mayExceedCash() bool { return s.used.Cash+s.escrow.Cash > s.earned.Cash }
+
+// separateLaterEarnings must precede an addition to the earned cash of the last segment.
+func (s *Shard) separateLaterEarnings(t *timeline) {
+	if t.removeRedundantBoundaries(); t.getLastSegment().mayExceedCash() {
+		s.appendStep(t, timelineStep{kind: stepBoundary})
+	}
+}
+
+// removeRedundantBoundaries merges two segments if the cash is never lower at their boundary than before the first or after the second.
+func (t *timeline) removeRedundantBoundaries() {
+	for index := 0; index < len(t.steps)-1; index++ {
+		step, next := &t.steps[index], &t.steps[index+1]
+		if step.kind != stepBoundary || step.mayExceedCash() && next.used.Cash < next.earned.Cash {
+			continue
+		}
+		next.earned.Add(step.earned)
+		next.used.Add(step.used)
+		next.escrow.Add(step.escrow)
+		next.chains = append(step.chains, next.chains...)
+		// The boundary before the merged segment may now be redundant too.
+		t.steps, index = slices.Delete(t.steps, index, index+1), max(-1, index-2)
+	}
+}
+
+// hasBoundaryCapacity reports whether the account may open another chain of cash.
+func (t *timeline) hasBoundaryCapacity() bool {
+	count := 0
+	for index := range t.steps {
+		if step := &t.steps[index]; step.kind == stepBoundary && step.escrow.Cash > 0 {
+			count++
+		}
+	}
+	return count < maxOpenBoundaryCount
+}
+
+// countExcessSteps returns the number of first steps without which maxTimelineLength operations remain.
+func (t *timeline) countExcessSteps() int {
+	if len(t.steps)-1 <= maxTimelineLength {
+		return 0
+	}
+	operationCount := 0
+	for index := range slices.Backward(t.steps[:len(t.steps)-1]) {
+		if t.steps[index].kind == stepBoundary {
+			continue
+		}
+		if operationCount++; operationCount > maxTimelineLength {
+			return index + 1
+		}
+	}
+	return 0
+}
