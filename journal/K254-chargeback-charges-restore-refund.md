@@ -6,9 +6,14 @@
 
 **Cause.** The billing history kept the tokens as use, and listed the refund as an unrelated addition. The correction or the top-up absorbed the addition, which left the use unpaid.
 
-**Fix.** The refund removes its use from the history. The restore counts the payer's billing records since that use, because removing the latest use would leave the tokens with the wrong deposit. No format changes.
+**Fix.** The refund removes its use from the history. The restore counts the payer's billing records since that use, because removing the latest use would leave the tokens with the wrong deposit.
 
-**What remains.** If a top-up between the settlement and the archive's end has already replaced the tokens, their refund raises the allowance above the level, and stays an addition. If a later top-up, lowering or correction absorbs it,
-the chargeback of the earlier top-up still charges the tokens. Removing the use there too would leave the refund with an account whose top-ups were all charged back, so that was not done.
+**Second symptom.** If a top-up between the settlement and the archive's end had already replaced the tokens, their refund raised the allowance above the level, and stayed an addition. If a later top-up, lowering or correction absorbed it,
+the chargeback of the earlier top-up still charged the tokens. Removing the use there too would leave the refund with an account whose top-ups were all charged back.
 
-**Tests.** `TestChargebackChargesNoTokensThatARestoreRefunded` and `TestRefundOfARestoreFindsItsUseBehindOtherRecords`. No test depends on the search for the use ending at a top-up. The tester's script passes for cash and for allowance. `TestChargebackChargesNoRefundedTokensThatATopUpHadReplaced` is expected to fail.
+**Second fix.** Such a refund is a new kind of record, which names the use of its tokens. In a replay, it cancels what the deposits have not covered of that use, and adds the rest.
+A seeded test showed that the use can lie before a level which did not count it, and that two refunds must not name the same use. The search allows for both.
+
+**Tests.** `TestChargebackChargesNoTokensThatARestoreRefunded` and `TestRefundOfARestoreFindsItsUseBehindOtherRecords` show the first fix. `TestChargebackChargesNoRefundedTokensThatATopUpHadReplaced` and
+`TestSeededRestoresKeepEachRangeAndTakeEachDepositOnce` failed before the second. `TestRefundOfARestoreUndoesTheUseBehindTheTopUpThatCountedIt` fails if the search for the use passes a top-up, and
+`TestHistoryKeepsItsDepositsWhenItDropsTheUseOfARefund` if a dropped record changes the replay. Both testers' scripts pass.

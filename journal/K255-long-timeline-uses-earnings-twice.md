@@ -15,7 +15,7 @@ whose tokens then became debt. A chargeback that was sent after the move had the
 **Second fix.** It has three parts.
 
 - The billing history records the escrow that such a correction has left, and every replay leaves it too. The history does not say which deposit funded the chain, so this errs in the account's favour, and the chargeback reports the difference as `shortfall`.
-- A move holds each chargeback of the timeline between what it has taken and the most that it has announced.
+- A move holds each chargeback of the timeline between what it has taken and the most that it has announced. What the replay finds beyond that is `shortfall`.
 - If the replay then gives less than the chargeback has taken, later chargebacks charge that much less use. Without this part, 5 of 30,000 seeded histories took a deposit twice. Dropping the recorded escrow in that case did not help, because the move past a deposit has the same effect.
 
 **Measured.** In 9,000 seeded histories with a full timeline, 15 results left their announced range before the fix, and none with the first two parts. The move itself stays, as the manual states it: tokens can count against a later deposit than the one that funded them,
@@ -24,4 +24,4 @@ so a total can differ from that of an unbounded timeline. That was against the a
 **Cost.** A billing history takes 8 bytes more, and a chargeback replays it twice more. The snapshot of version 4 changes, which was never released.
 
 **Tests.** `TestLongTimelineUsesEarningsAndCorrectedDepositsOnce` and `TestLongTimelineUsesNoGiftThatHasExpired` show the first fix. `TestLongTimelineRaisesNoChargebackThatHasEnded`, `TestChargebackAfterALongTimelineChargesNoTokensOfAnotherDeposit`,
-`TestLongTimelineTakesNoDepositTwiceInTwoChargebacks` and `TestSeededLongTimelinesKeepTheirRangesAndTakeEachDepositOnce` show the second. Both testers' scripts pass.
+`TestLongTimelineHoldsAChargebackToItsPendingAmount`, `TestLongTimelineTakesNoDepositTwiceInTwoChargebacks` and `TestSeededLongTimelinesKeepTheirRangesAndTakeEachDepositOnce` show the second. Both testers' scripts pass.

@@ -53,6 +53,8 @@ const (
 	// billingDetachedCorrection is a correction that precedes the tokens of chains which were open at its time.
 	// It leaves the deposits that those chains may use.
 	billingDetachedCorrection
+	// billingRefund returns tokens that a later level has replaced. As far as they were unpaid use, it cancels that instead.
+	billingRefund
 )
 
 // billingRecord is one operation of a billingHistory.
@@ -60,6 +62,7 @@ type billingRecord struct {
 	// use preceded the operation.
 	use, amount int64
 	// fingerprint is that of a deposit's reference, the escrow of a billingDetachedCorrection, or 0.
+	// For a billingRefund, it is the distance to the first record whose use has the tokens.
 	fingerprint uint64
 	// nextNumber continues the list of the history, or that of state.freeBillingRecordNumber.
 	nextNumber uint32
@@ -85,7 +88,7 @@ func (r *replayState) applyUse(amount int64) { r.owed += debitCounter(&r.deposit
 func (r *replayState) applyOperation(record *billingRecord) {
 	switch {
 	case record.isChargedBack != 0:
-	case record.kind == billingAddition:
+	case record.kind == billingAddition || record.kind == billingRefund:
 		r.deposits = max(0, r.deposits+record.amount)
 	case record.kind == billingTopUp:
 		r.deposits = max(r.deposits, record.amount)
@@ -152,10 +155,14 @@ func (s *Shard) storeBillingHistory(row *accountRow, class payword.Class, histor
 }
 
 func (h *loadedHistory) replayRecords() replayState {
-	replayed := replayState{deposits: h.baseDeposits}
+	replayed, uses := replayState{deposits: h.baseDeposits}, make(refundableUses, 0, len(h.records))
 	for index := range h.records {
-		replayed.applyUse(h.records[index].use)
-		replayed.applyOperation(&h.records[index])
+		record := &h.records[index]
+		uses = append(uses, refundableUse{record.use, max(0, record.use-replayed.deposits)})
+		replayed.applyUse(record.use)
+		replayed.applyOperation(record)
+		canceled := uses.cancelUnpaidUse(record)
+		replayed.deposits, replayed.owed = replayed.deposits-canceled, replayed.owed-canceled
 	}
 	replayed.applyUse(h.use)
 	return replayed
@@ -213,7 +220,11 @@ func (h *loadedHistory) recordStep(step *timelineStep, deposits, change int64, o
 		// A refund undoes its use, which a chargeback would otherwise charge. The rest is an addition.
 		h.trimUncoveredAmounts()
 		added.amount -= h.removeTokens(change, step.countedTokens)
-		added.amount -= h.removeLatestUse(added.amount)
+		if step.class == payword.Allowance && added.amount > 0 {
+			added.kind, added.fingerprint = billingRefund, uint64(h.locateRefundedUse(len(step.countedTokens)-1, added.amount))
+		} else {
+			added.amount -= h.removeLatestUse(added.amount)
+		}
 	} else if escrow := min(step.limit, deposits+change); step.isDetached && escrow > 0 {
 		added.kind, added.fingerprint = billingDetachedCorrection, uint64(escrow)
 	}
@@ -262,10 +273,12 @@ func (h *loadedHistory) removeUse(index int, amount int64) int64 {
 // trimUncoveredAmounts lowers each use and correction to what the deposits cover. That changes no later
 // chargeback, because earlier ones have charged the rest, and fewer deposits would not cover it either.
 func (h *loadedHistory) trimUncoveredAmounts() {
-	replayed := replayState{deposits: h.baseDeposits}
+	replayed, uses := replayState{deposits: h.baseDeposits}, make(refundableUses, 0, len(h.records))
 	for index := range h.records {
 		record := &h.records[index]
+		uses = append(uses, refundableUse{record.use, max(0, record.use-replayed.deposits)})
 		record.use = min(record.use, replayed.deposits)
+		record.amount -= uses.cancelUnpaidUse(record)
 		if replayed.applyUse(record.use); record.kind == billingAddition {
 			record.amount = max(record.amount, -replayed.deposits)
 		}
@@ -288,6 +301,10 @@ func (h *loadedHistory) appendRecord(added billingRecord) {
 }
 
 func (h *loadedHistory) dropFirstRecord() {
+	// A refund must not lose the unpaid use that it cancels.
+	if slices.ContainsFunc(h.records, func(record billingRecord) bool { return record.kind == billingRefund }) {
+		h.trimUncoveredAmounts()
+	}
 	record, replayed := &h.records[0], replayState{deposits: h.baseDeposits}
 	replayed.applyUse(record.use)
 	found := replayed.deposits

@@ -89,8 +89,9 @@ func (h *loadedHistory) limitChargeback(step *timelineStep, outcome *stepOutcome
 	h.overcharge, outcome.taken, outcome.shortfall = h.overcharge-deducted, outcome.taken-deducted, outcome.shortfall+deducted
 	if step.isDetached {
 		h.overcharge += max(0, step.taken-outcome.taken)
-		outcome.taken = max(step.taken, min(outcome.taken, step.limit))
-		outcome.shortfall = max(0, min(outcome.shortfall, step.limit-outcome.taken))
+		excess := max(0, outcome.taken-step.limit)
+		outcome.taken = max(step.taken, outcome.taken-excess)
+		outcome.shortfall = excess + min(outcome.shortfall, step.limit-outcome.taken)
 	}
 }
 

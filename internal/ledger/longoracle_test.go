@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -18,7 +19,6 @@ func TestSeededLongTimelinesKeepTheirRangesAndTakeEachDepositOnce(t *testing.T) 
 			f, random := newOracleFixture(t), rand.New(rand.NewPCG(seed, 0))
 			for index := range 15 {
 				a := newHistoryAccount(f)
-				before := f.shards[0].totals
 				for count := 3 + random.IntN(12); count > 0 || len(a.chains) == 0; count-- {
 					a.sendCommand(a.drawCommand(random, classSets[index%len(classSets)]))
 				}
@@ -31,26 +31,42 @@ func TestSeededLongTimelinesKeepTheirRangesAndTakeEachDepositOnce(t *testing.T) 
 					a.redeemChain(chain.terms, tokenCount, true)
 					a.trace = append(a.trace, fmt.Sprint("settle step ", chain.stepIndex, " with ", tokenCount))
 				}
-				var taken int64
-				for stepIndex, reclaim := range a.reclaims {
-					result, limits := a.applyOperation(reclaim), a.ranges[stepIndex]
-					amount := max(result.Amount, -result.Amount)
-					if taken += amount; amount < limits[0] || amount > limits[1] {
-						t.Fatalf("%q: step %d has taken %d, expected %d to %d", a.trace, stepIndex, amount, limits[0], limits[1])
-					}
-				}
-				for _, command := range a.listChargebacks() {
-					taken += a.applyOperation(&op.ChargeBack{Account: a.account, Reference: a.references[int(command.amount)]}).Amount
-				}
-				after := f.shards[0].totals
-				// The source of each earning has received a deposit of that amount.
-				credited := after.Deposited.Sum() + after.AdjustedUp.Sum() - after.Deposited.Promo - a.getBalance(a.account).Earned -
-					(before.Deposited.Sum() + before.AdjustedUp.Sum() - before.Deposited.Promo)
-				if taken > credited {
-					t.Fatalf("%q: corrections and chargebacks took %d, expected at most %d", a.trace, taken, credited)
-				}
+				a.chargeBackAllDeposits()
 			}
 			f.expectBalanced()
 		})
+	}
+}
+
+// chargeBackAllDeposits checks each earlier result against its range, and that each deposit is
+// taken once or reported as a chargeback's shortfall. No chain may be open.
+func (a *historyAccount) chargeBackAllDeposits() {
+	var taken, shortfall int64
+	sendReclaim := func(operation op.Operation) int64 {
+		var reclaim op.Reclaim
+		result := a.applyOperation(operation)
+		expectEqual(a.t, "error of the record", codec.Decode(result.Record, &reclaim), nil)
+		if _, isChargeback := operation.(*op.ChargeBack); isChargeback {
+			shortfall += reclaim.Shortfall
+		}
+		return max(result.Amount, -result.Amount)
+	}
+	for stepIndex, operation := range a.reclaims {
+		amount, limits := sendReclaim(operation), a.ranges[stepIndex]
+		if taken += amount; amount < limits[0] || amount > limits[1] {
+			a.t.Fatalf("%q: step %d has taken %d, expected %d to %d", a.trace, stepIndex, amount, limits[0], limits[1])
+		}
+	}
+	for _, command := range a.listChargebacks() {
+		taken += sendReclaim(&op.ChargeBack{Account: a.account, Reference: a.references[int(command.amount)]})
+	}
+	disputable := a.credited
+	for _, step := range a.steps {
+		if step.name == "adjust" {
+			disputable -= max(0, step.amount)
+		}
+	}
+	if taken > a.credited || taken+shortfall < disputable {
+		a.t.Fatalf("%q: corrections and chargebacks took %d with a shortfall of %d, expected %d to %d", a.trace, taken, shortfall, disputable, a.credited)
 	}
 }

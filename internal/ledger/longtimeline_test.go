@@ -138,6 +138,29 @@ func TestLongTimelineRaisesNoChargebackThatHasEnded(t *testing.T) {
 	a.expectReclaim(chargeback, 0, op.Reclaim{})
 }
 
+// The correction keeps its part of the allowance, so the replay of the second chargeback finds more than it has announced.
+func TestLongTimelineHoldsAChargebackToItsPendingAmount(t *testing.T) {
+	const allowance = payword.Allowance
+	for keptCount := range 6 {
+		a := newHistoryAccount(newOracleFixture(t))
+		for _, command := range []billingStep{
+			{"deposit", payword.Cash, 160}, {"deposit", allowance, 100}, {"open", 0, 15}, {"open", 0, 15}, {"adjust", allowance, -50}, {"deposit", allowance, 90},
+			{"chargeback", allowance, 1}, {"open", 0, 20}, {"lower", allowance, 10}, {"chargeback", allowance, 5},
+		} {
+			a.sendCommand(command)
+		}
+		for range maxTimelineLength - keptCount {
+			a.fundAccount(a.account, payword.Promo, 1)
+		}
+		for index, tokenCount := range []uint16{1, 0, 1} {
+			a.redeemChain(a.chains[index].terms, tokenCount, true)
+		}
+		if amount := a.applyOperation(a.reclaims[9]).Amount; amount > a.ranges[9][1] {
+			t.Errorf("the chargeback took %d, expected at most %d", amount, a.ranges[9][1])
+		}
+	}
+}
+
 // The paid deposit has funded the chain. The ledger no longer knows that, so it reports the tokens as shortfall.
 func TestChargebackAfterALongTimelineChargesNoTokensOfAnotherDeposit(t *testing.T) {
 	a := newOracleAccount(newOracleFixture(t), 0)

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/novellastream/chunkpay/payword"
@@ -71,14 +73,18 @@ func (r *Reconciler) Reconcile() (result Reconciliation) {
 			result.UnfundedCredit += r.shards[event.Chain.PayeeShard].writeOffRedemption(&event)
 		}
 	}
-	// Each refund undoes the use since its settlement, so the latest goes first.
+	for index := range r.settlements {
+		r.shards[r.settlements[index].Chain.PayerShard].updateUsedEarnings(&r.settlements[index])
+	}
+	// Each refund undoes the use since its own, so the latest goes first.
+	slices.SortStableFunc(r.settlements, func(a, b Event) int { return cmp.Compare(a.usedEarnings, b.usedEarnings) })
 	for _, event := range slices.Backward(r.settlements) {
 		if mark, wasOpen := r.shards[event.Chain.PayeeShard].closeReceivedChain(event.Chain); wasOpen {
 			result.RefundedCredit += r.shards[event.Chain.PayerShard].reduceSettlement(&event, mark)
 		}
 	}
 	for _, shard := range r.shards {
-		shard.trackedIncomes, shard.trackedRecordCounts = nil, nil
+		shard.trackedIncomes, shard.trackedRecordCounts, shard.trackedUsedEarnings = nil, nil, nil
 	}
 	return result
 }
@@ -134,20 +140,74 @@ func (s *Shard) reduceSettlement(event *Event, tokenCount uint16) (refund int64)
 	activity := s.addActivity(payerIndex)
 	activity.Paid, activity.Refunded = -refund, refund
 	s.emitEvent(s.chainObserver, Event{Kind: EventSettled, Account: event.Account, Class: event.Class, Amount: -refund, Refund: refund, Chain: event.Chain})
+	if index := s.findTrackedSegment(payer, event.Chain); index >= 0 {
+		// An earlier chain is open, so the timeline still has the use itself.
+		t := s.editTimeline(payer)
+		*t.steps[index].used.Of(event.Class) -= refund
+		s.addCredit(payer, event.Class, refund)
+		s.limitChargebacks(t)
+		s.advanceTimeline(payer, t, 0)
+		return refund
+	}
 	// An account uses its earnings last, so the refund first replaces those that it has used since.
-	earnings := min(refund, max(0, s.measureUsedEarnings(payer, event.Class)-event.usedEarnings))
+	earnings := max(0, s.measureUsedEarnings(payer, event.Class)-event.usedEarnings)
+	if event.Class == payword.Cash && payer.value.flags&flagHasTimeline == 0 {
+		// The debt would otherwise take those earnings, and leave the deposit.
+		earnings += s.readDebt(&payer.value)
+	}
+	earnings = min(earnings, refund)
 	if s.addEarnings(payer, event.Class, earnings); refund > earnings {
 		position := min(*s.trackedRecordCounts[payer.key].Of(event.Class)-event.usePosition, maxBillingRecordCount+1)
 		tokens := append(make(tokenPositions, position), refund-earnings)
-		s.addDeposit(payerIndex, timelineStep{kind: stepDeposit, class: event.Class, amount: refund - earnings, countedTokens: tokens})
+		// The open chains can turn out to use more of those earnings.
+		level := *s.trackedIncomes[payer.key].Of(event.Class) - event.usedEarnings
+		s.addDeposit(payerIndex, timelineStep{kind: stepDeposit, class: event.Class, amount: refund - earnings, level: level, countedTokens: tokens})
 	}
 	return refund
+}
+
+// findTrackedSegment returns the index of the step after the first that has chain in its trackedChains, or -1 if there is none or its use must stay.
+func (s *Shard) findTrackedSegment(row *accountRow, chain payword.ChainID) int {
+	if row.value.flags&flagHasTimeline == 0 {
+		return -1
+	}
+	t := s.timelines[row.key]
+	index := slices.IndexFunc(t.steps, func(step timelineStep) bool { return slices.Contains(step.trackedChains, chain) })
+	// With less use of cash, a chargeback would have left more allowance than a later top-up or lowering has found.
+	if index <= 0 || t.hasCharge && slices.ContainsFunc(t.steps[index:], func(step timelineStep) bool { return step.isLevel() }) {
+		return -1
+	}
+	return index
+}
+
+// releaseTrackedChains moves the trackedChains of the first of steps, which are the rest of a timeline, to Shard.trackedUsedEarnings. account precedes steps.
+func (s *Shard) releaseTrackedChains(row *accountRow, account *replayedAccount, steps []timelineStep) {
+	if income := s.trackedIncomes[row.key]; income != nil && len(steps[0].trackedChains) > 0 {
+		used := ClassAmounts{Promo: income.Promo - account.earnings.Promo, Cash: income.Cash - account.earnings.Cash}
+		for index := range steps {
+			used.Promo, used.Cash = used.Promo-steps[index].earned.Promo, used.Cash-steps[index].earned.Cash
+		}
+		for _, chain := range steps[0].trackedChains {
+			s.trackedUsedEarnings[chain] = used
+		}
+	}
+	steps[0].trackedChains = nil
+}
+
+// updateUsedEarnings sets the usedEarnings of an EventSettled to their value at the chain's open, or to the maximum while an earlier chain is open.
+func (s *Shard) updateUsedEarnings(event *Event) {
+	if used, found := s.trackedUsedEarnings[event.Chain]; found {
+		event.usedEarnings = *used.Of(event.Class)
+	} else if _, payer := s.ensureAccount(&event.Account); s.findTrackedSegment(payer, event.Chain) >= 0 {
+		event.usedEarnings = math.MaxInt64
+	}
 }
 
 // measureUsedEarnings returns a number that rises by the earnings of class that the account uses. The first call starts to track its income.
 func (s *Shard) measureUsedEarnings(row *accountRow, class payword.Class) int64 {
 	if s.trackedIncomes == nil {
 		s.trackedIncomes, s.trackedRecordCounts = map[[16]byte]*ClassAmounts{}, map[[16]byte]*ClassAmounts{}
+		s.trackedUsedEarnings = map[payword.ChainID]ClassAmounts{}
 	}
 	if s.trackedIncomes[row.key] == nil {
 		s.trackedIncomes[row.key], s.trackedRecordCounts[row.key] = new(ClassAmounts), new(ClassAmounts)

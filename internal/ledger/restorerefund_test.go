@@ -59,12 +59,12 @@ func TestChargebackChargesNoRefundedTokensThatATopUpHadReplaced(t *testing.T) {
 	a, chargeback := refundInRestore(t, payword.Allowance, nil, func(a *oracleAccount) { a.depositDisputable(payword.Allowance, 100) })
 	a.lowerAllowance(100)
 	a.applyOperation(chargeback)
-	testutil.ExpectBug(t, "K254", compareTotal(a, 100))
+	testutil.RequireNoError(t, compareTotal(a, 100))
 
 	a, chargeback = refundInRestore(t, payword.Allowance, nil, func(a *oracleAccount) { a.depositDisputable(payword.Allowance, 100) })
 	a.adjustDeposits(payword.Allowance, -140)
 	a.applyOperation(chargeback)
-	testutil.ExpectBug(t, "K254", compareTotal(a, 0))
+	testutil.RequireNoError(t, compareTotal(a, 0))
 }
 
 func TestRefundOfARestoreFindsItsUseBehindOtherRecords(t *testing.T) {
@@ -108,10 +108,68 @@ func TestRefundOfARestoreTurnsNoEarningsOfAnOpenChainIntoDeposits(t *testing.T) 
 			a.closeChain(second, 1)
 		}
 		a.adjustDeposits(payword.Cash, -100)
-		if err := compareTotal(a, 900); isOpen {
-			testutil.ExpectBug(t, "K242", err)
-		} else {
-			testutil.RequireNoError(t, err)
+		testutil.RequireNoError(t, compareTotal(a, 900))
+	}
+}
+
+// The refund raises the allowance to 140. Without the first top-up, it only cancels the unpaid tokens.
+func TestRefundAboveTheLevelBelongsToTheTopUpThatPaidForTheTokens(t *testing.T) {
+	for _, order := range [][2]int{{0, 1}, {1, 0}} {
+		var chargebacks [2]*op.ChargeBack
+		var a *oracleAccount
+		a, chargebacks[0] = refundInRestore(t, payword.Allowance, nil, func(a *oracleAccount) { chargebacks[1] = a.depositDisputable(payword.Allowance, 100) })
+		for step, index := range order {
+			a.applyOperation(chargebacks[index])
+			testutil.RequireNoError(t, compareTotal(a, []int64{100, 0}[step]))
 		}
 	}
+}
+
+func TestHistoryKeepsItsDepositsWhenItDropsTheUseOfARefund(t *testing.T) {
+	a, first := refundInRestore(t, payword.Allowance, nil, func(a *oracleAccount) { a.depositDisputable(payword.Allowance, 100) })
+	a.applyOperation(first)
+	a.now = a.now.Add(2 * DefaultPolicy().DisputeWindow)
+	for range minBillingRecordCount {
+		a.addSteps(1)
+		row := &accountRow{key: a.account}
+		history := a.shards[a.findShard(a.account)].loadBillingHistory(row, payword.Allowance, 0)
+		expectEqual(t, "replayed deposits", history.replayRecords().deposits, a.getBalance(a.account).Allowance)
+	}
+}
+
+// The second top-up counts the open chain, so its tokens follow that record. The use before it belongs to the first top-up.
+func TestRefundOfARestoreUndoesTheUseBehindTheTopUpThatCountedIt(t *testing.T) {
+	a, first := refundInRestore(t, payword.Allowance, func(a *oracleAccount) {
+		a.tariff.Price = 30
+		a.redeemChain(a.openChain(makeAccountID(20+int(a.findShard(payer))), 1), 1, true)
+		// The correction starts a timeline, which then has the top-up.
+		a.adjustDeposits(payword.Cash, -1)
+		a.depositDisputable(payword.Allowance, 100)
+	}, nil)
+	a.depositDisputable(payword.Allowance, 100)
+	a.expectReclaim(first, 30, op.Reclaim{})
+	testutil.RequireNoError(t, compareTotal(a, 70))
+}
+
+func TestRefundOfARestoreRepaysDebtBeforeItReturnsEarnings(t *testing.T) {
+	a := newRestoredAccount(t)
+	a.sendCommand(billingStep{"deposit", payword.Cash, 60})
+	a.openOnShard(1, 30)
+	a.settleBeforeRestore(0, 2)
+	a.sendCommand(billingStep{"chargeback", payword.Cash, 0})
+	a.sendCommand(billingStep{"earn", payword.Cash, 10})
+	a.reconciler.Reconcile()
+	invoice := &op.PayInvoice{Account: a.account, Reference: a.makeReference(), Amount: 100}
+	expectEqual(t, "invoiced amount", a.applyOperation(invoice).Amount, 10)
+}
+
+// The correction had reported nothing pending, so it may take no more.
+func TestCorrectionThatHasEndedKeepsItsShortfallAfterARestore(t *testing.T) {
+	var correction *op.Adjust
+	a, _ := refundInRestore(t, payword.Cash, nil, func(a *oracleAccount) {
+		correction = &op.Adjust{Account: a.account, Reference: a.makeReference(), Class: payword.Cash, Amount: -100}
+		a.expectReclaim(correction, -60, op.Reclaim{Shortfall: 40})
+	})
+	a.expectReclaim(correction, -60, op.Reclaim{Shortfall: 40})
+	a.expectReclaim(&op.Adjust{Account: a.account, Reference: a.makeReference(), Class: payword.Cash, Amount: -40}, -40, op.Reclaim{})
 }

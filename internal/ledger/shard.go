@@ -15,6 +15,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/sys/prefetch"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/payword"
 )
 
 // Shard is the state of one shard. Its methods are safe for concurrent use.
@@ -38,6 +39,8 @@ type Shard struct {
 	trackedIncomes map[[16]byte]*ClassAmounts
 	// trackedRecordCounts has the number of billingRecords that those payers have added since.
 	trackedRecordCounts map[[16]byte]*ClassAmounts
+	// trackedUsedEarnings replaces Event.usedEarnings for the chains that have been in segment.trackedChains.
+	trackedUsedEarnings map[payword.ChainID]ClassAmounts
 
 	// scratch is nil unless an entry is being processed.
 	*scratch

@@ -19,6 +19,7 @@ import (
 // A command is a billingStep with a name of historyStep, or an open, a settle or a spend.
 type historyAccount struct {
 	*device
+	payee payword.AccountID
 	start time.Time
 	steps []historyStep
 	found map[int]int64
@@ -28,6 +29,8 @@ type historyAccount struct {
 	references map[int]Reference
 	chains     []historyChain
 	trace      []string
+	// credited sums what the commands deposit and adjust have added.
+	credited int64
 }
 
 type historyChain struct {
@@ -37,7 +40,7 @@ type historyChain struct {
 
 func newHistoryAccount(f *fixture) *historyAccount {
 	return &historyAccount{
-		device: f.startDevice(payword.AccountID(f.makeReference())), start: f.now,
+		device: f.startDevice(payword.AccountID(f.makeReference())), payee: payee, start: f.now,
 		found: map[int]int64{}, reclaims: map[int]op.Operation{}, ranges: map[int][2]int64{}, references: map[int]Reference{},
 	}
 }
@@ -60,14 +63,14 @@ func (a *historyAccount) sendCommand(command billingStep) bool {
 	}
 	switch a.references[index] = reference; command.name {
 	case "deposit":
-		a.applyOperation(&op.Deposit{Account: a.account, Reference: reference, Amount: command.amount, Class: command.class, Disputable: command.class != payword.Promo})
+		a.credited += a.applyOperation(&op.Deposit{Account: a.account, Reference: reference, Amount: command.amount, Class: command.class, Disputable: command.class != payword.Promo}).Amount
 	case "gift":
 		a.applyOperation(&op.DepositExpiring{Account: a.account, Reference: reference, Amount: command.amount, ExpiresAt: a.computeExpiry(index)})
 	case "adjust":
 		if adjust := (&op.Adjust{Account: a.account, Reference: reference, Amount: command.amount, Class: command.class}); command.amount < 0 {
 			a.reclaims[index] = adjust
 		} else {
-			a.applyOperation(adjust)
+			a.credited += a.applyOperation(adjust).Amount
 		}
 	case "lower":
 		a.reclaims[index] = &op.LowerAllowance{Account: a.account, Reference: reference, Level: command.amount}
@@ -89,11 +92,11 @@ func (a *historyAccount) sendCommand(command billingStep) bool {
 		step.name = "use"
 	case "open":
 		a.tariff.Price, a.tariff.Fee = uint32(command.amount), 0
-		result := a.applyOpen(a.buildOpen(payee, 2))
+		result := a.applyOpen(a.buildOpen(a.payee, 2))
 		if result.Grants[0].Code != protocol.CodeOK {
 			return false
 		}
-		a.chains = append(a.chains, historyChain{buildTerms(a.account, payee, result.Tariff, result.Grants[0]), index})
+		a.chains = append(a.chains, historyChain{buildTerms(a.account, a.payee, result.Tariff, result.Grants[0]), index})
 		step = historyStep{billingStep{"use", result.Grants[0].Class, 0}, math.MaxInt}
 	case "settle":
 		if len(a.chains) == 0 {

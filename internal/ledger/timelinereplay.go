@@ -177,7 +177,7 @@ func (r *timelineReplay) applyStep(step *timelineStep) stepOutcome {
 		}
 		account.gifts, change = slices.Insert(account.gifts, index, gift{step.lotNumber, step.level, step.amount}), step.amount
 	case stepDeposit, stepTopUp:
-		change = step.amount
+		change = step.amount - account.returnEarnings(step)
 	case stepAdjustment, stepLowering:
 		r.restoreTakenDeposits(step)
 		outcome.taken = account.correctDeposits(step)
@@ -213,6 +213,20 @@ func (r *timelineReplay) applyStep(step *timelineStep) stepOutcome {
 	*deposits += change
 	account.repayDebt()
 	return outcome
+}
+
+// returnEarnings adds and returns the part of step that is no deposit, which only the refund of a restore has.
+func (a *replayedAccount) returnEarnings(step *timelineStep) int64 {
+	if step.kind != stepDeposit || len(step.countedTokens) == 0 || step.class == payword.Allowance {
+		return 0
+	}
+	amount := max(0, step.level-*a.earnings.Of(step.class))
+	if step.class == payword.Cash {
+		amount += a.debt
+	}
+	amount = min(amount, step.amount)
+	*a.earnings.Of(step.class) += amount
+	return amount
 }
 
 // restoreTakenDeposits makes earnings pay for the tokens that have used deposits which the correction of step has
