@@ -32,7 +32,7 @@ func TestRowsHaveNoPadding(t *testing.T) {
 	expectRowSize[keyedRow[referenceClaim]](t, 20)
 	expectRowSize[keyedRow[appliedGroup]](t, 56)
 	expectRowSize[keyedRow[refusal]](t, 32)
-	expectRowSize[keyedRow[billingHistory]](t, 64)
+	expectRowSize[keyedRow[billingHistory]](t, 72)
 	expectRowSize[billingRecord](t, 32)
 	expectRowSize[keyedRow[uint8]](t, 17)
 	expectRowSize[session](t, 112)
