@@ -57,6 +57,8 @@ func Merge[Element hasSegment](older, newer []Element) []Element {
 	}
 	olderCounts := map[ledger.Position]int{{}: 0}
 	for index, element := range older {
+		// The history of a shard of release 0.2 starts at no segment's end.
+		olderCounts[element.getSegment().Start] = index
 		olderCounts[element.getSegment().End] = index + 1
 	}
 	for index, element := range newer {
