@@ -408,6 +408,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K252: a running backup never found the successor of its only broker](K252-backup-loses-a-replaced-broker.md)
 - [K256: `reconcile --since` skipped the operations that an abandoned restore brought back](K256-reconcile-since-skips-returned-operations.md)
 - [K257: disks that an override had given up acknowledged a deposit, which was then lost](K257-disks-return-after-an-override.md)
+- [K265: rolled-back disks repeated the IDs of archived chains](K265-rolled-back-disks-repeat-chain-ids.md)
 - [K266: the restore of an archive of 0.2.0 left a false gap, and a second one repeated events](K266-restore-of-a-0.2-archive-leaves-a-gap.md)
 - [K259: a leader that resumed after a pause undid a freeze at the gateways](K259-resumed-leader-undoes-a-freeze.md)
 - [K264: a native client's second dial returned to the hung gateway](K264-fallback-returns-to-hung-gateway.md)

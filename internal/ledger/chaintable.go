@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"iter"
+	"math"
 	"math/bits"
 	"slices"
 )
@@ -177,6 +178,15 @@ func (t *chainTable[Value]) listOpen(start, end uint64) iter.Seq2[uint64, Value]
 			}
 		}
 	}
+}
+
+// findUsedFrom returns the first sequence from start on that has a block, or the maximum.
+func (t *chainTable[Value]) findUsedFrom(start uint64) uint64 {
+	position, _ := t.findBlock(start / sequencesPerBlock)
+	if position == len(t.blocks) {
+		return math.MaxUint64
+	}
+	return max(start, t.blocks[position].number*sequencesPerBlock)
 }
 
 // dropBefore frees the blocks that hold only sequences below end.

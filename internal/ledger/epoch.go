@@ -88,6 +88,9 @@ func (s *Shard) sealDueEpochs(payerShard uint16, received *receivedChains) {
 // maxOvertakingChainsPerTick bounds the time for which closeOvertakingEpoch delays the shard.
 const maxOvertakingChainsPerTick = 1 << 14
 
+// maxUnusedRun is the longest run of sequences without a block that closeOvertakingEpoch closes.
+const maxUnusedRun = 4 * maxOvertakingChainsPerTick
+
 // closeOvertakingEpoch closes chains of the first epoch that is due behind one with longer windows. A seal
 // covers all earlier chains, so these are closed one by one, and their range gets closedDeadline.
 func (s *Shard) closeOvertakingEpoch(payerShard uint16, received *receivedChains) {
@@ -98,6 +101,10 @@ func (s *Shard) closeOvertakingEpoch(payerShard uint16, received *receivedChains
 	start := received.sealed
 	for _, earlier := range received.epochs[:index] {
 		start = max(start, earlier.end)
+	}
+	// A long run without a redemption is one that op.SkipChainNumbers has left. Any real chain in it waits for the seal.
+	if used := min(received.marks.findUsedFrom(start), received.epochs[index].end); used > start+maxUnusedRun {
+		start = used
 	}
 	end := min(max(received.epochs[index].end, start), start+maxOvertakingChainsPerTick)
 	for sequence := start; sequence < end; sequence++ {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // An override cannot know the generation of an earlier one whose disks are all lost. It may repeat that
@@ -25,8 +26,29 @@ const (
 // computeFirstChainNumber returns that of the generation which the current entry starts. It is at least that of the current
 // generation, because a shard that has not yet heard of the new one refuses lower numbers.
 func (s *Shard) computeFirstChainNumber() uint64 {
+	return max(s.computeEntryChainNumber(), s.counterparts[s.id].findFirstNumber(s.generation))
+}
+
+// computeEntryChainNumber returns the chain number of the current entry's time.
+func (s *Shard) computeEntryChainNumber() uint64 {
 	seconds := min(max(s.entry.wallMillis/1000-chainNumberOriginSeconds, 0), maxFirstChainNumber/chainNumbersPerSecond)
-	return max(uint64(seconds)*chainNumbersPerSecond, s.counterparts[s.id].findFirstNumber(s.generation))
+	return uint64(seconds) * chainNumbersPerSecond
+}
+
+func init() { registerHandler((*Shard).advanceChainNumbers) }
+
+// advanceChainNumbers leaves the skipped numbers as chains without a record, which the next seal covers.
+func (s *Shard) advanceChainNumbers(*op.SkipChainNumbers, *Result) protocol.Code {
+	for index := range s.counterparts {
+		issued := s.counterparts[index].currentIssued()
+		next := max(issued.next, issued.next&^maxChainNumber|s.computeEntryChainNumber())
+		// An epoch without chains stays empty, or its seal would delay the retirement of a key.
+		if issued.ended == issued.next {
+			issued.ended = next
+		}
+		issued.next = next
+	}
+	return protocol.CodeOK
 }
 
 // skipChainNumbers makes the current generation, which must not have issued a chain, begin at firstNumber.

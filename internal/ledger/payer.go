@@ -16,7 +16,7 @@ func (s *Shard) FindPayer(chain payword.ChainID) (payer payword.AccountID, found
 	}
 	block := issued.chains.blocks[position].block
 	index := block.findValue(chain.Sequence % sequencesPerBlock)
-	if index < 0 || block.values[index] == issued.chains.tombstone {
+	if index < 0 || block.values[index] == issued.chains.tombstone || block.values[index].length == 0 {
 		return payer, false
 	}
 	return s.accounts.readRow(block.values[index].payerIndex).key, true

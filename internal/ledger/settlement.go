@@ -194,7 +194,8 @@ func (s *Shard) applyItem(source uint16, item *settlementItem) {
 		if issued == nil || item.sequence < issued.sealed || item.sequence >= issued.next {
 			return
 		}
-		if record, block := issued.chains.editChain(&s.versions, item.sequence); record != nil {
+		// A skipped number has no record. Only disks that were rolled back can have issued it.
+		if record, block := issued.chains.editChain(&s.versions, item.sequence); record != nil && record.length > 0 {
 			s.settleChain(source, issued, item.sequence, *record, item.value)
 			issued.chains.closeChain(record, block)
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/load/cluster"
 	"github.com/novellastream/chunkpay/internal/storage/history"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // startWithDiskCopies starts a cluster of one shard, and returns it with the function that rolls all disks back to this moment.
@@ -54,6 +55,24 @@ func TestBackupThatWasStoppedDuringARollbackKeepsItsWrites(t *testing.T) {
 	h.requireOutput("backup", false, "as after a rollback of their disks")
 	h.restoreFromArchive()
 	h.requireOutput("balance "+subject, true, "4242")
+}
+
+func TestRestoreAfterARollbackRefusesTheChainsOfTheRolledBackDisks(t *testing.T) {
+	t.Parallel()
+	h, rollBack := startWithDiskCopies(t)
+	payerName, payeeName := h.createAccount(payword.Allowance, 1_000_000), h.createAccount(payword.Cash, 1)
+	payee := h.connectDevice(payeeName, 0)
+	archived := h.openChain(h.connectDevice(payerName, 0), payee, 8)
+	h.requireOutput("backup", true, "Archived")
+	// Chain numbers follow whole seconds.
+	time.Sleep(time.Second)
+	rollBack()
+	lost := h.openChain(h.connectDevice(h.createAccount(payword.Allowance, 1_000_000), 0), payee, 64)
+	h.restoreFromArchive()
+	testutil.RequireEqual(t, "code of the lost chain", h.redeemUntilFinal(payee, lost.buildRedeem(64, false)).Code, protocol.CodeChainLost)
+	testutil.RequireEqual(t, "code of the archived chain", h.redeemUntilFinal(payee, archived.buildRedeem(8, false)).Code, protocol.CodeOK)
+	testutil.RequireEqual(t, "payee's cash", h.readBalance(payee).Cash, 1+8*earning)
+	h.requireBalancedAudit()
 }
 
 func TestGatewayFollowsTheSettingsOfRolledBackDisks(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/replica"
 	"github.com/novellastream/chunkpay/internal/rpc/clusterclock"
+	"github.com/novellastream/chunkpay/internal/storage/history"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -99,6 +100,9 @@ func (p *proposal) buildEntry() {
 	if !isTimeAgreed {
 		// An agreed time is never clamped, or one entry with a wrong date would decide all later ones.
 		now, entryTime = state.ClampTime(now), shardstate.SelectUnconfirmedTime(now, p.shard.Shard)
+	}
+	if last, exists := shardstate.FindLastEntryTime(p.shard.Shard); exists && p.version >= op.Version4 && entryTime.Sub(last) > history.MaxTimeStep {
+		p.batch.Append(&op.SkipChainNumbers{})
 	}
 	if !p.maintenance.IsEmpty() && owner.Clock.HasMemberMajority() && state.HasDuePromo(now) {
 		p.batch.Append(&op.ExpirePromo{})

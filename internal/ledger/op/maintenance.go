@@ -24,6 +24,20 @@ func (*Tick) Definition() *Definition { return tickDefinition }
 // Transcode implements Operation.
 func (o *Tick) Transcode(c *codec.Codec) { c.Int64((*int64)(&o.Elapsed)) }
 
+// SkipChainNumbers raises the number of the next chain to that of the entry's time. The leader sends it after a pause, which may be a
+// restart on earlier disks. Those would otherwise repeat the IDs of chains that a backup has.
+type SkipChainNumbers struct {
+	unrouted
+}
+
+var skipChainNumbersDefinition = define[SkipChainNumbers](Definition{Kind: 48, Name: "skip_chain_numbers", Sender: SenderLeader, MinVersion: Version4})
+
+// Definition implements Operation.
+func (*SkipChainNumbers) Definition() *Definition { return skipChainNumbersDefinition }
+
+// Transcode implements Operation.
+func (*SkipChainNumbers) Transcode(*codec.Codec) {}
+
 // Deliver applies a settlement message from another shard. Its result has the
 // Cursor to return to that shard. Messages may be lost, repeated and reordered.
 type Deliver struct {

@@ -125,7 +125,12 @@ func (w *Writer) Restore(ctx context.Context, options RestoreOptions) (*Restored
 		restored.lowerCutoff(r, replayed[id])
 	}
 	if restored.Audit = auditShards(replayers); !restored.Audit.Balanced {
-		return nil, fmt.Errorf("the restored ledger fails its audit: %q", restored.Audit.Violations)
+		failure := fmt.Sprintf("the restored ledger fails its audit: %q", restored.Audit.Violations)
+		// The cluster may have had these violations, and its archive would then never restore.
+		if !options.AcceptDataLoss {
+			return nil, fmt.Errorf("%s. Use another copy of the archive, or repeat with --accept-data-loss", failure)
+		}
+		restored.Damage = append(restored.Damage, failure)
 	}
 	return restored, w.editManifest(func(content *manifest) { content.RestoredGeneration = restored.Generation })
 }

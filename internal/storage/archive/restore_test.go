@@ -295,3 +295,20 @@ func TestRestoreAfterBrokersDividedTheirHistoryDifferently(t *testing.T) {
 	c.expectStatements(directory)
 	c.expectStatements("")
 }
+
+func TestUnbalancedLedgerIsRestoredOnlyWithItsViolations(t *testing.T) {
+	c, directory := newFundedCluster(t)
+	terms, _ := c.openChain(testPayer, testPayee)
+	c.redeemChain(terms, 2*terms.Length, true)
+	c.deliverAllSettlement()
+	c.backUp(directory)
+	if _, err := c.tryRestore(t, directory, RestoreOptions{}); err == nil || !strings.Contains(err.Error(), "fails its audit") {
+		t.Errorf("the restore of a chain that was credited beyond its escrow ended with %v", err)
+	}
+	c.updateArchive(directory, func(writer *Writer) {
+		restored := testutil.Must(writer.Restore(t.Context(), RestoreOptions{AcceptDataLoss: true}))
+		if restored.Audit.Balanced || len(restored.Damage) != 1 || !strings.Contains(restored.Damage[0], "exceeds unrefunded escrow") {
+			t.Errorf("the accepted restore has the audit %+v and the damage %q", restored.Audit, restored.Damage)
+		}
+	})
+}

@@ -1,0 +1,124 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// resumeAfterPause does what the leader of shard 0 does after pause.
+func (f *fixture) resumeAfterPause(pause time.Duration) {
+	f.now = f.now.Add(pause)
+	f.applyBatch(0, func(b *Batch) { b.Append(&op.SkipChainNumbers{}) })
+}
+
+func (s *simulation) stepSkipChainNumbers() {
+	if shard := uint16(s.random.IntN(len(s.shards))); s.shards[shard].version >= op.Version4 {
+		s.applyBatch(shard, func(b *Batch) { b.Append(&op.SkipChainNumbers{}) })
+	}
+}
+
+func TestSkippedChainNumbersChangeNoPayment(t *testing.T) {
+	d := newFundedDevice(t, payword.Cash, 1_000_000)
+	d.upgradeShards()
+	d.resumeAfterPause(time.Minute)
+	expectEqual(t, "earliest seal without chains", d.shards[0].ReadSealRange().Earliest, NoUnsealedChain)
+	request := d.buildOpen(payee, 100)
+	first := d.applyOpen(request)
+	earlier := buildTerms(payer, payee, first.Tariff, first.Grants[0])
+	d.resumeAfterPause(time.Minute)
+	expectEqual(t, "chain of a repeated open", d.applyOpen(request).Grants[0].Chain, earlier.Chain)
+	later := d.openChain(payee, 100)
+	d.resumeAfterPause(-time.Hour)
+	expectEqual(t, "number after a clock has stepped back", d.openChain(payee, 100).Chain.Sequence, later.Chain.Sequence+1)
+
+	for _, shard := range d.shards {
+		restoreShard(t, shard, encodeSnapshot(t, shard.Snapshot()))
+	}
+	expectEqual(t, "credit of the earlier chain", d.redeemChain(earlier, 3, false), Credit{TokenCount: 3})
+	expectEqual(t, "credit of the later chain", d.redeemChain(later, 4, false), Credit{TokenCount: 4})
+	d.serveFor(time.Minute)
+	expectEqual(t, "payer balance", d.getBalance(payer), protocol.Balance{Cash: 999_300})
+	d.expectBalanced()
+}
+
+func TestChainOfRolledBackDisksIsLostAfterARestore(t *testing.T) {
+	d := newFundedDevice(t, payword.Cash, 1_000_000)
+	d.upgradeShards()
+	disk := encodeSnapshot(t, d.shards[0].Snapshot())
+	d.resumeAfterPause(time.Minute)
+	archived := d.openChain(payee, 8)
+	backup := encodeSnapshot(t, d.shards[0].Snapshot())
+	restoreShard(t, d.shards[0], disk)
+	d.resumeAfterPause(time.Minute)
+	lost := d.startDevice(payer).openChain(payee, 64)
+
+	restoreShard(t, d.shards[0], backup)
+	d.applyBatch(0, func(b *Batch) { b.Append(&op.StartGeneration{Generation: 1, IsConsistent: true}) })
+	d.drainOutboxes()
+	expectEqual(t, "credit of the lost chain", d.redeemChain(lost, 64, true), Credit{Code: protocol.CodeChainLost})
+	expectEqual(t, "credit of the archived chain", d.redeemChain(archived, 8, true), Credit{TokenCount: 8})
+	d.drainOutboxes()
+	d.expectBalanced()
+}
+
+func TestSettlementOfASkippedNumberChangesNoAccount(t *testing.T) {
+	d := newFundedDevice(t, payword.Cash, 1_000_000)
+	d.upgradeShards()
+	disk := encodeSnapshot(t, d.shards[0].Snapshot())
+	lost := d.openChain(payee, 8)
+	restoreShard(t, d.shards[0], disk)
+	d.resumeAfterPause(time.Minute)
+	d.redeemChain(lost, 0, true)
+	d.drainOutboxes()
+	_, hasPayer := d.shards[0].FindPayer(lost.Chain)
+	expectEqual(t, "existence of a payer", hasPayer, false)
+	expectEqual(t, "count of open chains", d.shards[0].Status().OpenChainCount, 0)
+}
+
+func TestShorterWindowsPassSkippedChainNumbers(t *testing.T) {
+	d := newFundedDevice(t, payword.Cash, 1_000_000)
+	d.upgradeShards()
+	d.setPolicy(func(policy *Policy) { policy.RedemptionWindow = time.Hour })
+	d.serveFor(10 * time.Second)
+	long := d.openChain(payee, 100)
+	d.setPolicy(useShortWindows)
+	d.serveFor(10 * time.Second)
+	d.resumeAfterPause(time.Minute)
+	short := d.openChain(payee, 100)
+	d.redeemChain(short, 2, false)
+	d.serveFor(time.Minute)
+	expectEqual(t, "payer balance", d.getBalance(payer), protocol.Balance{Cash: 989_800, Escrow: 10_000})
+	if blockCount := len(d.shards[1].counterparts[0].received[0].marks.blocks); blockCount > 2 {
+		t.Errorf("the payee's shard has %d blocks for two chains", blockCount)
+	}
+	expectEqual(t, "credit of the chain with the longer window", d.redeemChain(long, 1, false), Credit{TokenCount: 1})
+	d.expectBalanced()
+}
+
+// The disks restart at the time of their last entry, so their leader sees no pause.
+func TestChainOfDisksThatAreRolledBackWithTheirClocksIsLost(t *testing.T) {
+	d := newFundedDevice(t, payword.Cash, 1_000_000)
+	d.upgradeShards()
+	disk := encodeSnapshot(t, d.shards[0].Snapshot())
+	d.resumeAfterPause(time.Minute)
+	d.openChain(payee, 8)
+	backup := encodeSnapshot(t, d.shards[0].Snapshot())
+	restoreShard(t, d.shards[0], disk)
+	d.now = d.now.Add(-time.Minute)
+	lost := d.startDevice(payer).openChain(payee, 64)
+
+	restoreShard(t, d.shards[0], backup)
+	d.applyBatch(0, func(b *Batch) { b.Append(&op.StartGeneration{Generation: 1, IsConsistent: true}) })
+	d.drainOutboxes()
+	var violation error
+	if credit := d.redeemChain(lost, 64, true); credit.TokenCount > 0 {
+		violation = fmt.Errorf("a chain without escrow is credited with %d tokens", credit.TokenCount)
+	}
+	testutil.ExpectBug(t, "K265", violation)
+}
