@@ -47,6 +47,9 @@ func setRollout(command *cobra.Command, client *adminclient.Client, percent uint
 	setAtMillis := time.Now().UnixMilli()
 	settings, ledgerErr := storeRollout(ctx, client, percent, &setAtMillis, changeOthers)
 	switch refusal, _ := errors.AsType[*protocol.Error](ledgerErr); {
+	case refusal != nil && refusal.Reason == protocol.CodeConflict && percent == 0 && changeOthers != nil:
+		// The state of the cluster has refused the other changes, and the kill switch must work in any state.
+		return errors.Join(setRollout(command, client, 0, nil), fmt.Errorf("the other settings are unchanged: %w", ledgerErr))
 	case refusal != nil && !refusal.Reason.Retryable():
 		return ledgerErr
 	case !canSign && ledgerErr != nil:

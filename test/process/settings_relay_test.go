@@ -42,13 +42,12 @@ func TestBrokerCutOffFromTheSettingsShardFollowsAChange(t *testing.T) {
 	h.waitUntil("the shard quotes the new price", func() bool { return testutil.Must(viewer.GetEntitlement(h.ctx)).QualityPrice == 777_000 })
 }
 
-func TestPricesDoNotChangeWhileAShardIsCutOff(t *testing.T) {
-	t.Parallel()
-	h := startClusterWith(t, cluster.Options{BrokerCount: 4, GatewayCount: gatewayCount, Partitionable: true, Configure: func(settings *config.Cluster) {
+// startSplitCluster starts four brokers, of which near cannot reach far.
+func startSplitCluster(t *testing.T) (h *harness, near, far []config.Identity) {
+	h = startClusterWith(t, cluster.Options{BrokerCount: 4, GatewayCount: gatewayCount, Partitionable: true, Configure: func(settings *config.Cluster) {
 		settings.ShardCount = 4
 	}})
 	// Two replicas of shard 0 are on one side. Some other shard has its majority on the other.
-	var near, far []config.Identity
 	replicas := testutil.Must(h.admin.GetStatus(h.ctx)).Shards[0].Replicas[:2]
 	for _, broker := range h.ListRole(config.RoleBroker) {
 		if slices.ContainsFunc(replicas, func(replica admin.ReplicaStatus) bool { return replica.Broker == broker.ID }) {
@@ -62,11 +61,28 @@ func TestPricesDoNotChangeWhileAShardIsCutOff(t *testing.T) {
 			testutil.RequireNoError(t, errors.Join(h.Block(first, second), h.Block(second, first)))
 		}
 	}
-	setPrice := func(settings *admin.Settings) { settings.QualityPrice = 777_000 }
 	h.waitUntil("the rollout is changed", func() bool {
 		_, err := h.admin.UpdateSettings(h.ctx, func(settings *admin.Settings) { settings.RolloutPercent = 50 })
 		return err == nil
 	})
+	return h, near, far
+}
+
+func TestRefusedPriceDoesNotBlockTheKillSwitch(t *testing.T) {
+	t.Parallel()
+	h, _, _ := startSplitCluster(t)
+	before := testutil.Must(h.admin.GetSettings(h.ctx))
+	// With a token, the command sends no order when the ledger is slow to refuse.
+	h.requireOutput("settings --quality-price 777000 --rollout 0 --admin-token "+h.connectAdmin(0).token, false, "prices and windows cannot change")
+	after := testutil.Must(h.admin.GetSettings(h.ctx))
+	testutil.RequireEqual(t, "rollout", after.RolloutPercent, 0)
+	testutil.RequireEqual(t, "quality price", after.QualityPrice, before.QualityPrice)
+}
+
+func TestPricesDoNotChangeWhileAShardIsCutOff(t *testing.T) {
+	t.Parallel()
+	h, near, far := startSplitCluster(t)
+	setPrice := func(settings *admin.Settings) { settings.QualityPrice = 777_000 }
 	connection, changed := h.connectAdmin(int(near[0].ID)-1), testutil.Must(h.admin.GetSettings(h.ctx))
 	setPrice(changed)
 	status := connection.callUntilFinal(http.MethodPut, admin.PathSettings, "price", string(testutil.Must(json.Marshal(changed))))
