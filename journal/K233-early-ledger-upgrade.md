@@ -11,3 +11,4 @@
 **Cost.** The upgrade of the ledger waits for shard 0, and for up to a second more.
 
 **Test.** `TestOnlyTheLeaderOfTheMembersDecidesTheSupportedVersion` fails without the fix. The tester's script passes.
+Its second case adds a broker 5 in place of the empty disk. It was ported to add that broker with the new binary, since the command of 0.4.0 is now refused ([K196](K196-admin-api-accepts-used-id.md)). With the same checks it passes: all 8 shards serve, and stay at version 3.

@@ -15,4 +15,7 @@
 
 A tester of the fix (a model) showed that `bundle` spread later damage of the operator's copy, and a file that was no PEM any more. It now adds the checksum to that copy too, and refuses such a file. Damage from before the first `bundle` stays unnoticed. Private keys need none, since a damaged one makes signatures that fail.
 
+A tester also saw `bundle` accept flipped bits in TLS keys. That is no bug. Each of the 1,928 bits of a broker's, a gateway's and the public key was flipped in turn, and `bundle` accepted 473, 475 and 453 of them.
+Every accepted file yielded the original private key, and matched its certificate. The format has bytes that the parser ignores, such as a copy of the public key.
+
 **Tests.** `TestNoFlippedBitChangesASecret` and `TestBundleProtectsTheSecretsOfAnEarlierReleaseWithAChecksum`. The tester's script passes for both keys.
