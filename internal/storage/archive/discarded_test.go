@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -88,6 +89,19 @@ func TestMissingNotesOfDiscardedWritesAreReported(t *testing.T) {
 	for _, err := range []error{eventsErr, tryAudit(t, directory)} {
 		if err == nil || !strings.Contains(err.Error(), path) {
 			t.Errorf("the error is %v, expected one that names %s", err, path)
+		}
+	}
+}
+
+func TestDamagedNotesOfDiscardedWritesAreNeverSilent(t *testing.T) {
+	_, original := discardTwoWrites(t, true, func(*testCluster) {})
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, kind := range []string{"flip", "flip in header", "truncate"} {
+		directory := copyArchive(t, original)
+		path := testutil.Must(filepath.Glob(filepath.Join(directory, "*", "discarded-notes", "*.history")))[0]
+		testutil.RequireNoError(t, damageFunctions[kind](random, path, testutil.Must(os.ReadFile(path))))
+		if err := tryAudit(t, directory); err == nil || !strings.Contains(err.Error(), path) {
+			t.Errorf("%s: the audit returned %v, expected it to name %s", kind, err, path)
 		}
 	}
 }
