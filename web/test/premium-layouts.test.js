@@ -208,6 +208,20 @@ describe("a premium layout", { skip: findSkipReason("chrome"), concurrency: 6 },
     });
   }
 
+  test("Shaka plays a free SDR rendition although it prefers the premium HDR one", async (t) => {
+    const addRange = (text) =>
+      text.replace(/.+(?=\nmedia_(\d))/g, (tag, index) => `${tag},VIDEO-RANGE=${index === "2" ? "PQ" : "SDR"}`);
+    const flags = ["--premium", "media_2.m3u8"];
+    await publishTitle(site.cluster, "hdr", { form: "ladder", edits: { "master.m3u8": addRange }, flags });
+    // The default, AUTO, has this effect on a screen with the gamut P3.
+    const shakaConfig = { preferredVideo: [{ hdrLevel: "PQ" }] };
+    const viewer = await openViewer(t, { title: "hdr", player: "shaka", shakaConfig }, /chunk-stream2/);
+    await waitForRequest(viewer, /chunk-stream[012]/);
+    assert.match(viewer.cdn.requests.find(({ path }) => /chunk-stream[012]/.test(path)).path, /stream[01]/);
+    await viewer.waitForPosition(1);
+    assertNoRefusal(viewer);
+  });
+
   /** Like `openViewer`, and waits until the page requests a premium segment with an entitlement of 30 s. */
   async function openEntitledViewer(t, config, premiumPattern) {
     const viewer = await openViewer(t, config, premiumPattern);

@@ -429,6 +429,7 @@ describe("the wallets of a browser", { skip: findSkipReason("chrome"), concurren
       await tab.waitUntil("it is entitled", () => tab.page.evaluate(() => window.chunkpay.entitlement));
       await tab.page.evaluate(() => void (window.player.currentLevel = 2));
       await tab.waitUntil("it plays the premium rendition", ({ videoHeight }) => videoHeight === HEIGHTS[2]);
+      for (const { url } of tab.cdn.requests) if (url.includes("chunk-stream2")) assert.match(url, /entitlement=/);
       tab.run("close");
       await tab.waitUntil("it is closed", ({ isClosed }) => isClosed);
     }

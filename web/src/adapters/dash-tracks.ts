@@ -23,10 +23,18 @@ interface AbrController {
   ): Representation | null;
 }
 
+export function isLockedRepresentation(
+  { mediaInfo, bandwidth, codecs }: Representation,
+  ladder: Ladder | undefined,
+): boolean {
+  return Boolean(
+    mediaInfo && isMediaType(mediaInfo.type) && ladder?.isPremium(mediaInfo.type, bandwidth, codecs ?? ""),
+  );
+}
+
 /** Hides from the rules of `player` the premium Representations that `maxBitrate` cannot, since a free one is higher. */
 export function lockRepresentations(player: MediaPlayerClass, getLockedLadder: () => Ladder | undefined): void {
-  const isLocked = ({ mediaInfo, bandwidth, codecs }: Representation) =>
-    mediaInfo && isMediaType(mediaInfo.type) && getLockedLadder()?.isPremium(mediaInfo.type, bandwidth, codecs ?? "");
+  const isLocked = (representation: Representation) => isLockedRepresentation(representation, getLockedLadder());
   player.extend(
     "AbrController",
     function (this: { parent: AbrController }): AbrController {

@@ -1,6 +1,7 @@
 import type { MediaPlayerClass } from "dashjs";
 import type { Chunkpay } from "../chunkpay.js";
 import { attachTo } from "./attachment.js";
+import { deferIndexes } from "./dash-indexes.js";
 import { followLimit, lockRepresentations } from "./dash-tracks.js";
 import type { Ladder, MediaType } from "../ladder.js";
 import { formatLocation } from "../locations.js";
@@ -77,11 +78,9 @@ function installHooks(getChunkpay: () => Chunkpay, player: MediaPlayerClass): Pl
     pageLimitsKbps[type] = lockedBitsPerSecond === undefined ? undefined : pageLimitKbps;
   };
   lockRepresentations(player, () => lockedLadder);
-  const selectTracks = followLimit(
-    player,
-    () => getChunkpay().ladder.hasPremium,
-    () => getChunkpay().entitlement !== undefined,
-  );
+  const isEntitled = () => getChunkpay().entitlement !== undefined;
+  const selectTracks = followLimit(player, () => getChunkpay().ladder.hasPremium, isEntitled);
+  const changeLock = deferIndexes(player, isEntitled);
   // dash.js has no event for its destruction.
   const destroy = player.destroy.bind(player);
   player.destroy = () => {
@@ -97,10 +96,12 @@ function installHooks(getChunkpay: () => Chunkpay, player: MediaPlayerClass): Pl
       }
     },
     limitBitrate(video, audio, ladder) {
-      lockedLadder = ladder;
-      applyLimit("video", video);
-      applyLimit("audio", audio);
-      selectTracks(ladder);
+      changeLock(ladder, () => {
+        lockedLadder = ladder;
+        applyLimit("video", video);
+        applyLimit("audio", audio);
+        selectTracks(ladder);
+      });
     },
   };
 }
