@@ -154,11 +154,19 @@ func (s *Shard) storeBillingHistory(row *accountRow, class payword.Class, histor
 	}
 }
 
+// hasRecord reports whether any record is of the given kind.
+func (h *loadedHistory) hasRecord(kind billingKind) bool {
+	return slices.ContainsFunc(h.records, func(record billingRecord) bool { return record.kind == kind })
+}
+
 func (h *loadedHistory) replayRecords() replayState {
-	replayed, uses := replayState{deposits: h.baseDeposits}, make(refundableUses, 0, len(h.records))
+	replayed, hasRefund := replayState{deposits: h.baseDeposits}, h.hasRecord(billingRefund)
+	var uses refundableUses
 	for index := range h.records {
 		record := &h.records[index]
-		uses = append(uses, refundableUse{record.use, max(0, record.use-replayed.deposits)})
+		if hasRefund {
+			uses = append(uses, refundableUse{record.use, max(0, record.use-replayed.deposits)})
+		}
 		replayed.applyUse(record.use)
 		replayed.applyOperation(record)
 		canceled := uses.cancelUnpaidUse(record)
@@ -302,7 +310,7 @@ func (h *loadedHistory) appendRecord(added billingRecord) {
 
 func (h *loadedHistory) dropFirstRecord() {
 	// A refund must not lose the unpaid use that it cancels.
-	if slices.ContainsFunc(h.records, func(record billingRecord) bool { return record.kind == billingRefund }) {
+	if h.hasRecord(billingRefund) {
 		h.trimUncoveredAmounts()
 	}
 	record, replayed := &h.records[0], replayState{deposits: h.baseDeposits}

@@ -52,7 +52,11 @@ func (s *Shard) chargeReleasedEscrow(t *timeline, lotNumber uint32) {
 // omitDeposit removes the deposit of the chargeback step, and returns what that takes.
 // If the history does not reach back to the deposit, that is a lower bound, and shortfall may be missing.
 func (h *loadedHistory) omitDeposit(step *timelineStep) (amount, shortfall int64) {
-	before, beforeWithoutEscrow := h.replayRecords(), h.replayWithoutEscrow()
+	before, hasEscrow := h.replayRecords(), h.hasRecord(billingDetachedCorrection)
+	var beforeWithoutEscrow replayState
+	if hasEscrow {
+		beforeWithoutEscrow = h.replayWithoutEscrow()
+	}
 	ownIndex := h.findRecord(step.fingerprint)
 	var unused, doubtful int64
 	if ownIndex >= 0 {
@@ -76,7 +80,7 @@ func (h *loadedHistory) omitDeposit(step *timelineStep) (amount, shortfall int64
 	} else {
 		shortfall += min(doubtful, max(0, unused-fall))
 	}
-	if ownIndex >= 0 || !step.isRecorded {
+	if hasEscrow && (ownIndex >= 0 || !step.isRecorded) {
 		// Without the deposit, the chains of a billingDetachedCorrection may have had no deposits to keep.
 		shortfall += max(0, beforeWithoutEscrow.computeFall(h.replayWithoutEscrow())-fall)
 	}

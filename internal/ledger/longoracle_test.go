@@ -22,8 +22,12 @@ func TestSeededLongTimelinesKeepTheirRangesAndTakeEachDepositOnce(t *testing.T) 
 				for count := 3 + random.IntN(12); count > 0 || len(a.chains) == 0; count-- {
 					a.sendCommand(a.drawCommand(random, classSets[index%len(classSets)]))
 				}
-				for range maxTimelineLength - random.IntN(6) {
-					a.fundAccount(a.account, payword.Promo, 1)
+				if index%2 == 0 {
+					for range maxTimelineLength - random.IntN(6) {
+						a.fundAccount(a.account, payword.Promo, 1)
+					}
+				} else {
+					a.exceedReplayLimit(drawElement(random, disputableClasses), 58+random.IntN(10))
 				}
 				restoreShard(t, f.shards[0], encodeSnapshot(t, f.shards[0].Snapshot()))
 				for _, chain := range a.chains {
@@ -68,5 +72,20 @@ func (a *historyAccount) chargeBackAllDeposits() {
 	}
 	if taken > a.credited || taken+shortfall < disputable {
 		a.t.Fatalf("%q: corrections and chargebacks took %d with a shortfall of %d, expected %d to %d", a.trace, taken, shortfall, disputable, a.credited)
+	}
+}
+
+// exceedReplayLimit adds count deposits of class and their chargebacks. 64 of them reach maxReplayedRecordCount.
+func (a *historyAccount) exceedReplayLimit(class payword.Class, count int) {
+	for range count {
+		reference := a.makeReference()
+		a.credited += a.applyOperation(&op.Deposit{Account: a.account, Reference: reference, Amount: 1, Class: class, Disputable: true}).Amount
+		// The index is that of no step.
+		index := -1 - len(a.reclaims)
+		a.reclaims[index] = &op.ChargeBack{Account: a.account, Reference: reference}
+		var reclaim op.Reclaim
+		result := a.applyOperation(a.reclaims[index])
+		expectEqual(a.t, "error of the record", codec.Decode(result.Record, &reclaim), nil)
+		a.ranges[index] = [2]int64{result.Amount, result.Amount + reclaim.Pending}
 	}
 }

@@ -186,3 +186,38 @@ func TestLongTimelineTakesNoDepositTwiceInTwoChargebacks(t *testing.T) {
 	a.applyOperation(first)
 	testutil.RequireNoError(t, compareTotal(a, maxTimelineLength+100-80))
 }
+
+// Each replay of a timeline loads the billing history, so the allocated bytes count the replays.
+func TestManyChargebacksWithAnOpenChainBoundTheWorkOfARedemption(t *testing.T) {
+	const depositCount, amount, claimCount = 1000, 10, 64
+	a := newOracleAccount(newOracleFixture(t), 0)
+	var chargebacks []*op.ChargeBack
+	for range depositCount {
+		chargebacks = append(chargebacks, a.depositDisputable(payword.Cash, amount))
+	}
+	terms := a.escrowAmount(25, 4)
+	for _, chargeback := range chargebacks {
+		a.applyOperation(chargeback)
+	}
+	if count := len(a.shards[0].timelines[a.account].steps) - 1; count*depositCount > maxReplayedRecordCount {
+		t.Errorf("the timeline has %d chargebacks of %d records each, expected at most %d records in all", count, depositCount, maxReplayedRecordCount)
+	}
+	source := newOracleAccount(a.fixture, 0)
+	a.fundAccount(source.account, payword.Cash, 1e6)
+	a.tariff.Price = 1
+	earning := source.openChain(a.account, 2*claimCount)
+	redemptions := make([]payword.Redemption, claimCount)
+	for index := range redemptions {
+		redemptions[index] = payword.Redemption{Terms: earning, Index: uint16(index) + 2}
+	}
+	baseline := measureAllocatedBytes(func() { a.redeemChain(earning, 1, false) })
+	if size := measureAllocatedBytes(func() { a.applyBatch(0, func(b *Batch) { b.Redeem(a.account, redemptions) }) }); size > 4*baseline {
+		t.Errorf("%d claims allocated %d bytes, expected at most 4 times the %d of one claim", claimCount, size, baseline)
+	}
+	a.redeemChain(terms, 3, true)
+	for _, chargeback := range chargebacks {
+		a.expectReclaim(chargeback, amount, op.Reclaim{})
+	}
+	testutil.RequireNoError(t, compareTotal(a, claimCount+1-75))
+	a.expectBalanced()
+}

@@ -156,7 +156,8 @@ func (s *Shard) reduceSettlement(event *Event, tokenCount uint16) (refund int64)
 		earnings += s.readDebt(&payer.value)
 	}
 	earnings = min(earnings, refund)
-	if s.addEarnings(payer, event.Class, earnings); refund > earnings {
+	s.addEarnings(payer, event.Class, earnings)
+	if s.collectEarnings(payer); refund > earnings {
 		position := min(*s.trackedRecordCounts[payer.key].Of(event.Class)-event.usePosition, maxBillingRecordCount+1)
 		tokens := append(make(tokenPositions, position), refund-earnings)
 		// The open chains can turn out to use more of those earnings.

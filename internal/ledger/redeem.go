@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"math"
+	"slices"
 
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
@@ -21,6 +22,9 @@ func (s *Shard) redeemClaims(redeem *op.Redeem, result *Result) protocol.Code {
 	result.Credits = extendArena(&s.results.credits, len(redeem.Claims))
 	for index := range result.Credits {
 		result.Credits[index] = s.redeemClaim(accountIndex, row, &redeem.Claims[index])
+	}
+	if row.value.flags&flagHasTimeline != 0 && slices.ContainsFunc(result.Credits, func(credit Credit) bool { return credit.TokenCount > 0 }) {
+		s.collectEarnings(row)
 	}
 	s.copyBalance(&result.Balance, &row.value)
 	return protocol.CodeOK

@@ -14,6 +14,9 @@ import (
 // maxTimelineLength bounds the steps of a timeline other than stepBoundary, and so the time of a replay.
 const maxTimelineLength = 256
 
+// maxReplayedRecordCount bounds the billingRecords that the chargebacks of a timeline replay in all.
+const maxReplayedRecordCount = 4096
+
 // timeline is the part of an account's history whose outcome depends on open chains. While the account has
 // flagHasTimeline, the deposits in its funds and the remainders of its expiring lots are out of date.
 type timeline struct {
@@ -216,7 +219,7 @@ func (s *Shard) recordSettledChain(row *accountRow, chain payword.ChainID, recor
 	}
 }
 
-// addEarnings credits amount, which is not a deposit.
+// addEarnings credits amount, which is not a deposit. A call of collectEarnings must follow.
 func (s *Shard) addEarnings(row *accountRow, class payword.Class, amount int64) {
 	if s.addCredit(row, class, amount); row.value.flags&flagHasTimeline == 0 {
 		return
@@ -225,8 +228,13 @@ func (s *Shard) addEarnings(row *accountRow, class payword.Class, amount int64) 
 	if t.hasCharge && class == payword.Cash {
 		s.separateLaterEarnings(t)
 	}
-	if *t.getLastSegment().earned.Of(class) += amount; t.hasCharge {
-		s.advanceTimeline(row, t, 0)
+	*t.getLastSegment().earned.Of(class) += amount
+}
+
+// collectEarnings takes what the account's timeline is owed of its new earnings.
+func (s *Shard) collectEarnings(row *accountRow) {
+	if row.value.flags&flagHasTimeline != 0 && s.timelines[row.key].hasCharge {
+		s.advanceTimeline(row, s.editTimeline(row), 0)
 	}
 }
 
@@ -245,7 +253,7 @@ func (s *Shard) advanceTimeline(row *accountRow, t *timeline, newLotNumber uint3
 	if needsCollection {
 		s.collectSteps(row, t, newLotNumber)
 	}
-	if excess := t.countExcessSteps(); excess > 0 {
+	if excess := s.countExcessSteps(row, t); excess > 0 {
 		if s.detachFirstSteps(t, excess); needsCollection {
 			s.collectSteps(row, t, 0)
 		}
@@ -299,6 +307,38 @@ func (s *Shard) removeFinalSteps(row *accountRow, t *timeline) {
 		t.steps = slices.Clone(t.steps)
 	}
 	t.steps[0].chains = nil
+}
+
+// countExcessSteps returns the number of first steps without which t is within maxTimelineLength and maxReplayedRecordCount.
+func (s *Shard) countExcessSteps(row *accountRow, t *timeline) int {
+	if len(t.steps)-1 <= maxTimelineLength && !t.hasCharge {
+		return 0
+	}
+	var recordCounts ClassAmounts
+	for _, class := range chargeableClasses {
+		if index, found := s.billingHistories.findRow(buildHistoryKey(row, class)); found {
+			*recordCounts.Of(class) = int64(s.billingHistories.readRow(index).value.recordCount)
+		}
+	}
+	for index := range t.steps {
+		if step := &t.steps[index]; step.isRecorded && !step.isCharge() {
+			*recordCounts.Of(step.class)++
+		}
+	}
+	var operationCount, replayedCount int64
+	for index := len(t.steps) - 2; index >= 0; index-- {
+		step := &t.steps[index]
+		if step.kind != stepBoundary {
+			operationCount++
+		}
+		if step.kind == stepChargeback {
+			replayedCount += min(*recordCounts.Of(step.class), maxBillingRecordCount)
+		}
+		if operationCount > maxTimelineLength || replayedCount > maxReplayedRecordCount {
+			return index + 1
+		}
+	}
+	return 0
 }
 
 // detachFirstSteps makes the first count steps final, by moving the open chains before them into the next

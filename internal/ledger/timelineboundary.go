@@ -46,20 +46,3 @@ func (t *timeline) hasBoundaryCapacity() bool {
 	}
 	return count < maxOpenBoundaryCount
 }
-
-// countExcessSteps returns the number of first steps without which maxTimelineLength operations remain.
-func (t *timeline) countExcessSteps() int {
-	if len(t.steps)-1 <= maxTimelineLength {
-		return 0
-	}
-	operationCount := 0
-	for index := range slices.Backward(t.steps[:len(t.steps)-1]) {
-		if t.steps[index].kind == stepBoundary {
-			continue
-		}
-		if operationCount++; operationCount > maxTimelineLength {
-			return index + 1
-		}
-	}
-	return 0
-}

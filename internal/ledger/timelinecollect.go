@@ -100,7 +100,9 @@ func (c *collection) collectCharges() {
 	for _, class := range chargeableClasses {
 		// A class keeps the most of what is available now if its own chains refund nothing, and those of the other class all.
 		best := c.used
-		if account.escrow > 0 {
+		if escrow := c.editFunds(c.row).getEscrow(account, class); escrow == 0 {
+			best = c.refunded
+		} else if escrow < account.escrow {
 			best = c.replayTimeline(c.row, t, []payword.Class{class})
 		}
 		awaited, uncertain := c.computeClaims(class, best)

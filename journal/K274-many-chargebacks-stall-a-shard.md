@@ -1,0 +1,16 @@
+# K274: Many chargebacks of one account with an open chain stalled its shard
+
+**Found by** a tester, which is a model, on real processes. It came with [counting tokens at the open](tokens-count-at-the-open.md), and was never released.
+
+**Symptom.** An account had 1,000 disputable deposits and one open chain. Their chargebacks took 23 to 35 s, during which the shard's other accounts got 503 and 504. Each later redemption of that account took about 12 ms, so it could keep the shard down.
+
+**Cause.** A timeline was bounded by its steps, but each of up to 256 chargebacks replays a billing history of up to 1,024 records. Every claim of a redemption replayed the timeline four times.
+
+**Fix.** The chargebacks of a timeline replay at most 4,096 records in all. Beyond that, its chains move behind the oldest, as they do [beyond 256 operations](K255-long-timeline-uses-earnings-twice.md).
+A redemption replays the timeline once for all its claims, and two of the four replays are skipped unless several classes are in escrow.
+
+**Cost.** An account with a long history reaches the rule for a full timeline sooner: after 4 chargebacks with 1,024 records, or after 64 with 64.
+
+**Measured** with the tester's script on a busy host, the chargebacks take 0.9 s, and no read of another account fails. The slowest read during the redemptions took 0.04 s.
+
+**Tests.** `TestManyChargebacksWithAnOpenChainBoundTheWorkOfARedemption` checks both bounds and the amounts. Half of the histories of `TestSeededLongTimelinesKeepTheirRangesAndTakeEachDepositOnce` are near or beyond the new limit.
