@@ -154,7 +154,14 @@ func (s *simulation) stepRedeem() {
 }
 
 func (s *simulation) stepTick() {
-	s.applyBatch(s.drawShard(), func(b *Batch) { b.Append(&op.Tick{Elapsed: time.Duration(s.random.Int64N(int64(3 * time.Second)))}) })
+	shard, elapsed := s.drawShard(), time.Duration(s.random.Int64N(int64(3*time.Second)))
+	s.applyBatch(shard, func(b *Batch) {
+		// It draws no number of its own, which would change the runs of the regression seeds.
+		if elapsed%8 == 0 && s.shards[shard].version >= op.Version4 {
+			b.Append(&op.SkipChainNumbers{})
+		}
+		b.Append(&op.Tick{Elapsed: elapsed})
+	})
 }
 
 func (s *simulation) stepSend() {

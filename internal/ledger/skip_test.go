@@ -17,12 +17,6 @@ func (f *fixture) resumeAfterPause(pause time.Duration) {
 	f.applyBatch(0, func(b *Batch) { b.Append(&op.SkipChainNumbers{}) })
 }
 
-func (s *simulation) stepSkipChainNumbers() {
-	if shard := uint16(s.random.IntN(len(s.shards))); s.shards[shard].version >= op.Version4 {
-		s.applyBatch(shard, func(b *Batch) { b.Append(&op.SkipChainNumbers{}) })
-	}
-}
-
 func TestSkippedChainNumbersChangeNoPayment(t *testing.T) {
 	d := newFundedDevice(t, payword.Cash, 1_000_000)
 	d.upgradeShards()
