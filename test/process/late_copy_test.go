@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -189,4 +190,32 @@ func TestLateCopyOfTheRemovalOfAGatewayHostRemovesNoLaterOne(t *testing.T) {
 		testutil.RequireEqual(t, "status", connection.callUntilFinal(http.MethodDelete, admin.PathGatewayHosts+gateway.AdminAddress, "removal", ""), http.StatusOK)
 	}
 	testutil.RequireEqual(t, "the host is listed after the copy", isListed(), true)
+}
+
+func TestOverrideIsRefusedDuringAnElection(t *testing.T) {
+	t.Parallel()
+	h := startOneShard(t)
+	var shard admin.ShardStatus
+	h.waitUntil("the shard has a leader and two followers", func() bool {
+		shard = testutil.Must(h.admin.GetStatus(h.ctx)).Shards[0]
+		return shard.Serving && len(slices.DeleteFunc(shard.Replicas, func(r admin.ReplicaStatus) bool { return r.Role != "follower" })) == 2
+	})
+	survivorID := shard.Leader%3 + 1
+	connections := make([]adminConnection, 60)
+	for index := range connections {
+		connections[index] = h.connectAdmin(int(survivorID - 1))
+	}
+	body := fmt.Sprintf(`{"shard": 0, "broker": %d, "accept_data_loss": true}`, survivorID)
+	testutil.RequireNoError(t, h.Kill(cluster.Broker(shard.Leader)))
+	var calls sync.WaitGroup
+	for index, connection := range connections {
+		calls.Go(func() {
+			time.Sleep(time.Duration(index) * 15 * time.Millisecond)
+			if status := connection.callUntilFinal(http.MethodPost, admin.PathOverrides, fmt.Sprint("call ", index), body); status != http.StatusConflict {
+				t.Errorf("call %d has status %d, expected a conflict", index, status)
+			}
+		})
+	}
+	calls.Wait()
+	testutil.RequireEqual(t, "generation", testutil.Must(h.admin.GetStatus(h.ctx)).Shards[0].Generation, shard.Generation)
 }

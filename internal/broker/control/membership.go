@@ -5,14 +5,22 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/broker/shardstate"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/replica"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/protocol"
+)
+
+const (
+	// maxElectionWait is how long an override waits for a shard that should recover without it.
+	maxElectionWait      = 8 * time.Second
+	electionPollInterval = 100 * time.Millisecond
 )
 
 // readCluster returns what a change of the brokers is decided on.
@@ -116,6 +124,13 @@ func (c *Service) ReadOverride(ctx context.Context, override admin.Override, id 
 func (c *Service) OverrideShard(ctx context.Context, override admin.Override, id op.WriteID) (*admin.OverrideResult, *protocol.Error) {
 	answers := c.describeBrokers(ctx)
 	status := buildShardStatus(answers, override.Shard)
+	for deadline := time.Now().Add(maxElectionWait); canElectLeader(status) && time.Now().Before(deadline); {
+		if err := sleep.For(ctx, electionPollInterval); err != nil {
+			return nil, protocol.Errorf(protocol.CodeUnavailable, "shard %d is electing a leader: %v", override.Shard, err)
+		}
+		answers = c.describeBrokers(ctx)
+		status = buildShardStatus(answers, override.Shard)
+	}
 	if status.Leader != 0 {
 		return nil, protocol.Errorf(protocol.CodeConflict, "shard %d is served by broker %d and needs no override", override.Shard, status.Leader)
 	}
@@ -141,6 +156,20 @@ func (c *Service) OverrideShard(ctx context.Context, override admin.Override, id
 		return nil, failure
 	}
 	return &admin.OverrideResult{Generation: start.Generation, LostAfter: c.waitForLoss(ctx, override.Broker, start)}, nil
+}
+
+// canElectLeader reports whether a shard has no leader, although a majority of its voters takes part in elections.
+func canElectLeader(status admin.ShardStatus) bool {
+	voterCount, activeCount := 0, 0
+	for _, replica := range status.Replicas {
+		if replica.Role != "learner" {
+			voterCount++
+		}
+		if replica.Role == "leader" || replica.Role == "follower" || replica.Role == "candidate" {
+			activeCount++
+		}
+	}
+	return status.Leader == 0 && 2*activeCount > voterCount
 }
 
 // memberChange is the argument of setMemberMethod.
