@@ -70,7 +70,10 @@ export function deferIndexes(
   return (lockedLadder, applyLock) => {
     locked = lockedLadder;
     pendingUnlock = !locked && reloads.size > 0 && isEntitled() ? applyLock : undefined;
-    if (!pendingUnlock) return applyLock();
+    if (!pendingUnlock) {
+      applyLock();
+      return;
+    }
     // After a failure, which dash.js reports, the free Representations play on.
     for (const reload of [...reloads.values()]) reload().catch(() => undefined);
   };
