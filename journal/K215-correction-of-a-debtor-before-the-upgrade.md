@@ -14,4 +14,7 @@ disputable deposit of the account, which also limits the amount, and a shard tha
 
 **Cost, and what remains.** The second history now takes too little, which release 0.4.0 did not. About 2% of the model's seeds have such an account, so the model [excuses](K93-loosened-fault-tests.md) that shortfall under the same conditions.
 
+Without that excuse, the model fails within 150 seeds, so it stays. One seed of 600 also showed that it was narrower than the manual's rule: release 0.3 stored no order of deposits and corrections, so the ledger counts
+each of its corrections as later than each of its deposits. The model now does so too. It still excuses only a shortfall that the chargeback has reported.
+
 **Tests.** `TestChargebackTakesNothingThatVersion3CorrectedInDebt`. `TestChargebackAfterACorrectionAtVersion3IsExactWithAndWithoutDebt` compares the hashes of the two states, and is expected to fail.

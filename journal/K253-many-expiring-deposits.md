@@ -10,5 +10,7 @@
 
 **Measured** on a busy host, those 10,000 expire in 5 ms. Depositing them still takes 0.4 s in all, because that search is linear in the account's unexpired deposits.
 
+The search stays. Starting it at the account's last deposit would only help if the dates rise, and any order needs an index of the lots. No amount depends on it.
+
 **Tests.** `TestExpiriesBeyondTheLimitOfATimelineLeaveItsChainFunded` checks the amounts of such an operation. `TestManyExpiriesOfAnAccountReplayItsTimelineOnce` bounds its allocations at 8 KB for each gift, and a replay for each
 expiry needs 164 KB. `TestCostOfAnExpiringDepositIsIndependentOfTheAccountsGifts` shows the linear search, and is expected to fail.

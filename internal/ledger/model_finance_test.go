@@ -37,7 +37,7 @@ type financeModel struct {
 
 type modelCashDeposit struct {
 	amount int64
-	// reclaimCount is the length of financeModel.reclaims at the deposit.
+	// reclaimCount is the length of financeModel.reclaims at the deposit, or 0 before op.Version3, which has not stored that order.
 	reclaimCount int
 	// sparedLimit is the account's other disputable deposits at a chargeback from op.Version4, if the shard has had debt.
 	sparedLimit int64
@@ -113,6 +113,9 @@ func (s *simulation) stepDeposit() {
 		model.disputable += result.Amount
 		if s.finance.isCash[deposit.Reference] = deposit.Class == payword.Cash; deposit.Class == payword.Cash {
 			s.finance.cashDeposits[deposit.Reference] = &modelCashDeposit{amount: result.Amount, reclaimCount: len(s.finance.reclaims)}
+			if s.shards[s.findShard(deposit.Account)].version < op.Version3 {
+				s.finance.cashDeposits[deposit.Reference].reclaimCount = 0
+			}
 		}
 		s.finance.precedesVersion4[deposit.Reference] = s.shards[s.findShard(deposit.Account)].version < op.Version4
 		if s.finance.precedesVersion4[deposit.Reference] && deposit.Class == payword.Allowance {
