@@ -21,7 +21,7 @@
 | `TestCongestionEnds` with a queue of 20 s | Added with K17, and first run later | Its 150 s were an expected failure of [K17](K17-long-packet-queue.md). They are now enforced, as are its 300 s |
 | The starved leader of K23 | For a short time, it was repeated until it passed, and then skipped at a timeout | It has one attempt, which must succeed |
 | The history checker, with K144 | A later chargeback hid a stale read after an earlier one | Only chargebacks that were called before a read ended may be pending in it |
-| The ledger's model, with K215 | Each chargeback of earlier cash could take too little by all of the account's earlier corrections. Three planted bugs passed | It needs a shard that has had debt, is limited by the account's other disputable deposits, and counts each later correction once. `TestChargebackAfterACorrectionAtVersion3IsExactWithoutDebtOrASecondDeposit` and `TestChargebackSparesACorrectionOfVersion3OnlyOnce` catch the three |
+| The ledger's model, with K215 | Each chargeback of earlier cash could take too little by all of the account's earlier corrections. Three planted bugs passed | It needs a shard that has had debt, is limited by the account's other disputable deposits, and counts each later correction once. Within version 2, which stored no order, every correction counts as later, as in the ledger. `TestChargebackAfterACorrectionAtVersion3IsExactWithoutDebtOrASecondDeposit` and `TestChargebackSparesACorrectionOfVersion3OnlyOnce` catch the three |
 
 **An intermittent failure.** `TestHAProxyPrefersASlowHostToAHungOne` failed once on a busy host. Its slow host is a handler in the test's process, where another test made 2,000 TLS handshakes at the same time.
 On two cores with the race detector, it failed 2 of 4 runs beside that flood, and 0 of 8 without it. Pausing or starving HAProxy did not fail its checks. The flood now runs alone.

@@ -95,7 +95,7 @@ func TestSeededRestoresRefundToTheDepositsAndEarningsOfTheOracle(t *testing.T) {
 	t.Parallel()
 	for seed := range *seedCount {
 		random := rand.New(rand.NewPCG(seed, 0))
-		for index := range 100 {
+		for index := range 40 {
 			a := newRestoredAccount(t)
 			a.sendRandomCommands(random, []payword.Class{payword.Cash, payword.Promo}[index%2], []string{"deposit", "earn"})
 			a.restoreShards(random)

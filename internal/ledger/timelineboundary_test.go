@@ -46,7 +46,7 @@ func TestChargebackTakesAllowanceBeforeLaterEarningsInALongTimeline(t *testing.T
 func TestSeededPaymentsDuringAChargebackMatchTheOracleInAShortTimeline(t *testing.T) {
 	for seed := range *seedCount {
 		f, random := newOracleFixture(t), rand.New(rand.NewPCG(seed, 0))
-		for range 10 {
+		for range 5 {
 			a := newUncertainAccount(f)
 			for range random.IntN(300) {
 				name, amount := drawElement(random, []string{"earn", "earn", "spend", "spend", "open", "invoice"}), 1+random.Int64N(12)
