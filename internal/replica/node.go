@@ -101,6 +101,7 @@ func startOnFS(config Config, files vfs.FS) (*Node, error) {
 	n.goroutines.Go(func() { runTasks(n.callbacks) })
 	n.goroutines.Go(func() { n.runPeriodically(core.TickInterval, func() { n.step(func() { n.core.Tick() }) }) })
 	n.goroutines.Go(func() { n.runPeriodically(freeSpaceCheckInterval, n.checkFreeSpace) })
+	n.goroutines.Go(n.verifyFiles)
 	n.goroutines.Go(n.stopAtEndOfLifetime)
 	return n, nil
 }

@@ -16,7 +16,7 @@ const purgePollInterval = 100 * time.Millisecond
 func (n *Node) Purge(ctx context.Context) error {
 	defer n.logTasks.add(n.store.CancelPurge)
 	var snapshotIndexes []uint64
-	if err := n.runLogTask(func() (err error) {
+	if err := n.runLogTask("purge the log", func() (err error) {
 		snapshotIndexes, err = n.store.BeginPurge()
 		return err
 	}); err != nil {
@@ -25,7 +25,7 @@ func (n *Node) Purge(ctx context.Context) error {
 	n.step(func() { n.core.RequireSnapshots(snapshotIndexes) })
 	for sleep.For(ctx, purgePollInterval) == nil {
 		var isFinished bool
-		if err := n.runLogTask(func() (err error) {
+		if err := n.runLogTask("purge the log", func() (err error) {
 			isFinished, err = n.store.FinishPurge()
 			return err
 		}); err != nil || isFinished {
@@ -36,11 +36,11 @@ func (n *Node) Purge(ctx context.Context) error {
 }
 
 // runLogTask runs task between two writes of the log. Its error stops the node, as that of a write does.
-func (n *Node) runLogTask(task func() error) error {
+func (n *Node) runLogTask(description string, task func() error) error {
 	finished := make(chan struct{})
 	n.logTasks.add(func() {
 		if err := task(); err != nil {
-			n.fail(fmt.Errorf("purge the log: %w", err))
+			n.fail(fmt.Errorf("%s: %w", description, err))
 		} else {
 			close(finished)
 		}

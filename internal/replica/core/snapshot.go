@@ -89,6 +89,22 @@ func (c *Core) RequireSnapshots(indexes []uint64) {
 	}
 }
 
+// GetSnapshotFile returns the file of the replica of group, or zero unless the replica has loaded one.
+func (c *Core) GetSnapshotFile(group GroupID) SnapshotFile {
+	if r := c.groups[group].replica; r != nil && r.applier.loaded {
+		return r.state.Snapshot.File
+	}
+	return SnapshotFile{}
+}
+
+// ReplaceSnapshotFile makes a snapshot of group due, unless file, which has failed with damage, is obsolete.
+func (c *Core) ReplaceSnapshotFile(group GroupID, file SnapshotFile, damage error) {
+	if c.GetSnapshotFile(group) == file {
+		c.config.Logger.Error("damaged snapshot is saved again from memory; check the disk", "group", group, "error", damage)
+		c.groups[group].replica.snapshots.replaceFile = true
+	}
+}
+
 // getSnapshotUrgency returns at least 1 if a snapshot is due.
 func (r *replica) getSnapshotUrgency() float64 {
 	if r.snapshots.replaceFile {

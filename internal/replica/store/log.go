@@ -183,7 +183,9 @@ func (s *Store) startSegment() error {
 			return err
 		}
 	} else if s.reusableCount > 0 {
-		if err := files.Rename(s.getSegmentPath(s.segments[0].number), nextPath); err != nil {
+		s.segmentReadMutex.Lock()
+		err := files.Rename(s.getSegmentPath(s.segments[0].number), nextPath)
+		if s.segmentReadMutex.Unlock(); err != nil {
 			return err
 		}
 		s.fileSize, s.segments = s.segments[0].size, s.segments[1:]
@@ -235,6 +237,8 @@ func (s *Store) removeSurplusSegments() error {
 }
 
 func (s *Store) removeOldestSegment() error {
+	s.segmentReadMutex.Lock()
+	defer s.segmentReadMutex.Unlock()
 	if err := s.options.FS.Remove(s.getSegmentPath(s.segments[0].number)); err != nil {
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"sync"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -52,6 +53,8 @@ type Options struct {
 type Store struct {
 	options Options
 	lock    io.Closer
+	// segmentReadMutex keeps an obsolete segment in place while VerifySegment reads it, because Windows renames no open file.
+	segmentReadMutex sync.Mutex
 	log
 }
 
