@@ -35,7 +35,8 @@ func (s *Store) VerifySegment(extent SegmentExtent) error {
 		return err
 	}
 	marker := content[:markerSize]
-	for rest, found := content, true; len(rest) > 0; {
+	for rest := content; len(rest) > 0; {
+		var found bool
 		if _, rest, found = splitRecord(rest, marker); !found {
 			return fmt.Errorf("%w: the record of %s at offset %d fails its checksum", ErrDamagedSegment, path, len(content)-len(rest))
 		}
