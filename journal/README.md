@@ -413,6 +413,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K265: rolled-back disks repeated the IDs of archived chains](K265-rolled-back-disks-repeat-chain-ids.md)
 - [K266: the restore of an archive of 0.2.0 left a false gap, and a second one repeated events](K266-restore-of-a-0.2-archive-leaves-a-gap.md)
 - [K267: a refused price blocked the kill switch in the same command](K267-refused-price-blocks-the-kill-switch.md)
+- [K276: `events --after` omitted deposits once the retention had deleted an override](K276-events-omit-deposits-after-the-retention.md)
+- [K277: `events` called a superseded snapshot damaged](K277-superseded-snapshot-is-called-damaged.md)
 - [K259: a leader that resumed after a pause undid a freeze at the gateways](K259-resumed-leader-undoes-a-freeze.md)
 - [K264: a native client's second dial returned to the hung gateway](K264-fallback-returns-to-hung-gateway.md)
 - [K268: `watch` missed a purchase that was made after its start](K268-purchase-after-the-start.md)

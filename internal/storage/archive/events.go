@@ -242,6 +242,9 @@ func (r *eventReader) emitGap(before, after *ledger.Snapshot) {
 		endCount = min(endCount, countSharedEntries(closed, recent))
 	}
 	segments := history.Merge(listed, append(slices.Clip(closed), open))
+	if r.after.isAfter(r.cursorBeforeGap) && r.after.Timeline < r.cursor.Timeline {
+		startCount, startMillis = r.archive.findStartOfUnread(r.after.Cursor, r.cursor, segments)
+	}
 	event := Event{Shard: r.archive.id, Cursor: r.getEventCursor(), Event: ledger.Event{Kind: EventGap, TimeMillis: after.Time().UnixMilli()}, EntryCount: startCount}
 	for index, segment := range segments {
 		gap, found := history.FindGapBefore(segments, index)

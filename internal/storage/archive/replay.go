@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -77,7 +78,10 @@ func (r *replayer) loadSnapshot(file snapshotFile) bool {
 		return false
 	}
 	if err := file.read(r.recorder.Restore); err != nil {
-		r.addDamage(file, func() error { return err })
+		// A running backup deletes a snapshot that it has superseded, and the entries lead to the same state.
+		if !errors.Is(err, fs.ErrNotExist) || r.archive.isStillListed(file) {
+			r.addDamage(file, func() error { return err })
+		}
 		return false
 	}
 	r.timeline, r.cursor = file.timeline, file.getCursor()

@@ -1,10 +1,12 @@
 package archive
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/storage/history"
 )
 
 // maxFutureStep limits a timeStep by the backup's clock. One entry with a wrong date would otherwise
@@ -29,11 +31,8 @@ func (i *indexer) raiseMaxMillis(timeMillis int64) {
 	i.maxMillis = max(i.maxMillis, min(timeMillis, time.Now().Add(maxFutureStep).UnixMilli()))
 }
 
-// addTimeStep skips a step that the catalog has already, or that the last one implies.
+// addTimeStep skips a step that the catalog has already.
 func (i *indexer) addTimeStep(afterCount uint64) {
-	if count := len(i.timeSteps); count > 0 && i.timeSteps[count-1].MaxMillis >= i.maxMillis && i.timeSteps[count-1].AfterCount <= afterCount {
-		return
-	}
 	if i.maxMillis > 0 && i.cursor.isAfter(i.archive.getCatalog().Indexed) {
 		i.timeSteps = append(i.timeSteps, timeStep{i.cursor, afterCount, i.maxMillis})
 	}
@@ -41,7 +40,10 @@ func (i *indexer) addTimeStep(afterCount uint64) {
 
 // checkEventTime compares whole seconds, as `reconcile` prints its end, so that the jitter of a clock rarely adds a step.
 func (i *indexer) checkEventTime(event *ledger.Event) {
-	if event.TimeMillis/1000 < i.maxMillis/1000 && slices.Contains(AdminEventKinds, event.Kind) {
+	if event.TimeMillis/1000 >= i.maxMillis/1000 || !slices.Contains(AdminEventKinds, event.Kind) {
+		return
+	}
+	if count := len(i.timeSteps); count == 0 || i.timeSteps[count-1].MaxMillis < i.maxMillis || i.timeSteps[count-1].AfterCount >= i.cursor.EntryCount {
 		i.addTimeStep(i.cursor.EntryCount - 1)
 	}
 }
@@ -55,4 +57,27 @@ func (c *catalog) findMaxEarlierMillis(cursor Cursor, entryCount uint64) int64 {
 		}
 	}
 	return 0
+}
+
+// findStartOfUnread returns the entry count and the time after which the items of segments, the history at the cursor end, are new to
+// a reader at after. It serves where the retention has deleted the timelines in between, which may have repeated the reader's entry counts.
+func (s *shardArchive) findStartOfUnread(after, end Cursor, segments []history.Segment) (startCount uint64, startMillis int64) {
+	startCount, startMillis = after.EntryCount, math.MaxInt64
+	for _, t := range s.timelines {
+		for _, step := range s.getCatalog().TimeSteps {
+			if step.Cursor.Timeline == t.number && t.number > after.Timeline && !step.Cursor.isAfter(end) {
+				if startCount = min(startCount, step.AfterCount); t.followsRollback {
+					startMillis = min(startMillis, step.MaxMillis)
+				}
+			}
+		}
+		// The gaps that an earlier release has archived have no step.
+		for _, segment := range segments {
+			if t.number == after.Timeline && segment.End.Generation > t.end.Generation {
+				startCount = min(startCount, findLastItemEntry(segment))
+				break
+			}
+		}
+	}
+	return startCount, startMillis
 }
