@@ -415,6 +415,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K267: a refused price blocked the kill switch in the same command](K267-refused-price-blocks-the-kill-switch.md)
 - [K276: `events --after` omitted deposits once the retention had deleted an override](K276-events-omit-deposits-after-the-retention.md)
 - [K277: `events` called a superseded snapshot damaged](K277-superseded-snapshot-is-called-damaged.md)
+- [K278: `status` did not say that the backup refuses a rollback](K278-status-omits-a-refused-rollback.md)
 - [K259: a leader that resumed after a pause undid a freeze at the gateways](K259-resumed-leader-undoes-a-freeze.md)
 - [K264: a native client's second dial returned to the hung gateway](K264-fallback-returns-to-hung-gateway.md)
 - [K268: `watch` missed a purchase that was made after its start](K268-purchase-after-the-start.md)

@@ -21,6 +21,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -164,6 +165,9 @@ type Writer struct {
 	manifestMutex sync.Mutex
 	// downloadEventCount counts the starts and ends of snapshot downloads.
 	downloadEventCount int
+
+	// refusesRollback is true from a refusal of checkRollback until the next complete fetch. Unlike the manifest, it can be read while the disk hangs.
+	refusesRollback atomic.Bool
 
 	graphs graphBuilder
 	// snapshotLoadMutex is held by readOutline.

@@ -46,6 +46,9 @@ func (w *Writer) NewMonitoringHandler() http.Handler {
 		func(report *ShardReport) int { return len(report.Damage) })
 	mux := http.NewServeMux()
 	httpserver.AddMonitoringRoutes(mux, registry, func() (string, error) {
+		if w.refusesRollback.Load() {
+			return "", fmt.Errorf("%w. %s", ErrRolledBack, rollbackRemedy)
+		}
 		if slices.ContainsFunc(w.shards, func(shard *shardArchive) bool { return shard.currentAsOf.Load() == 0 }) {
 			return "", errors.New("a shard has not been fetched since the backup started")
 		}

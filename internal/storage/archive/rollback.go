@@ -12,6 +12,8 @@ import (
 // ErrRolledBack reports a cluster that has lost archived entries without a restore or an override.
 var ErrRolledBack = errors.New("the brokers have lost entries that the archive has, as after a rollback of their disks")
 
+const rollbackRemedy = "Restore the cluster from this archive, or give up those entries with `backup --accept-data-loss`. If the cluster has been restored, send the backup its bundle and restart it"
+
 // checkRollback refuses to continue shard from a snapshot at position, if that would hide archived
 // entries from a restore. The refusal is stored, because the entry counts soon pass the archive's again.
 // It reports whether the snapshot follows a rollback that w accepts. isFork is true if its content has shown one.
@@ -31,9 +33,9 @@ func (w *Writer) checkRollback(shard *shardArchive, position ledger.Position, is
 	if !isRollback || w.AcceptsRollback {
 		return isRollback, err
 	}
-	return false, errors.Join(err, fmt.Errorf("%w: the shard is at entry %d of generation %d, and its history lacks the archive's entry %d of generation %d. "+
-		"Restore the cluster from this archive, or give up those entries with `backup --accept-data-loss`. If the cluster has been restored, send the backup its bundle and restart it",
-		ErrRolledBack, position.EntryCount, position.Generation, end.EntryCount, generation))
+	w.refusesRollback.Store(true)
+	return false, errors.Join(err, fmt.Errorf("%w: the shard is at entry %d of generation %d, and its history lacks the archive's entry %d of generation %d. %s",
+		ErrRolledBack, position.EntryCount, position.Generation, end.EntryCount, generation, rollbackRemedy))
 }
 
 // checkFork is checkRollback for the outline of a snapshot, whose shard may have passed the archive's entry count since a rollback.

@@ -2,6 +2,9 @@ package archive
 
 import (
 	"errors"
+	"net/http"
+	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -156,4 +159,23 @@ func TestStoppedBackupNoticesARollbackOfTheVersionOrTheClocks(t *testing.T) {
 	if err := fetchAfterRollback(t, (*testCluster).upgradeToLatest, advanceClocks, -29*time.Minute); !errors.Is(err, ErrRolledBack) {
 		t.Errorf("after a rollback with corrected clocks, Fetch returned %v", err)
 	}
+}
+
+func TestReadinessNamesARefusedRollback(t *testing.T) {
+	c, directory := newTestCluster(t, 1), t.TempDir()
+	rollBack := c.captureDisks()
+	c.runSteps(100)
+	c.backUp(directory)
+	rollBack()
+	c.updateArchive(directory, func(writer *Writer) {
+		for _, isAccepted := range []bool{false, true} {
+			writer.AcceptsRollback = isAccepted
+			testutil.RequireEqual(t, "success of the fetch", writer.Fetch(t.Context(), c) == nil, isAccepted)
+			response := httptest.NewRecorder()
+			writer.NewMonitoringHandler().ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/readyz", nil))
+			if body := response.Body.String(); strings.Contains(body, ErrRolledBack.Error()) == isAccepted {
+				t.Errorf("/readyz answers %q with AcceptsRollback = %t", body, isAccepted)
+			}
+		}
+	})
 }
