@@ -24,7 +24,8 @@ The error is at most the unpaid window of each broken pair. A viewer is never ch
 | The payer repeats its last token through the gateway, and the uploader waits for it | Built |
 
 **Fix.** `Payer.Abandon` sends each used chain's last token in a release, at once. A payee that closes with unpaid bytes, which is the only case in which a token can be in transit, leaves its chains open until that release arrives, for at most 30 s.
-It verifies the token like any other, so it is also paid for the chunk. A downloader whose last chunk took over 3 s abandons the pair even after a `Goodbye`, since the uploader may have ended its drain.
+It verifies the token like any other, so it is also paid for the chunk. A downloader whose transfer has just paused for over 3 s abandons the pair even after a `Goodbye`, since the uploader may have ended its drain.
+The first version did so after any chunk that took 3 s, which also abandoned the orderly pairs of slow links.
 
 Gateways relay a release only if it decodes as a commitment, so the token takes the place of the signature, and gateways of 0.4.0 need no change. Payees of 0.4.0 ignore it as a repeat. The anchor would have been the natural field,
 but a gateway submits the anchor of a viewer that has left, and a false tag counts against the account's limits.

@@ -70,8 +70,9 @@ type source struct {
 	isStalled bool
 	// isReceiving is true from the first piece of a chunk until its payment.
 	isReceiving bool
-	// isTokenLate is true if the last chunk took so long that an uploader may have ended its drain without the token.
-	isTokenLate bool
+	// resumedAt is the end of the last pause in a transfer that was longer than drainTimeout. The
+	// uploader may have ended its drain meanwhile, and so miss the tokens that follow.
+	resumedAt time.Time
 	// finished is set by the uploader's Goodbye.
 	finished bool
 }
@@ -222,7 +223,7 @@ func (s *source) release(cause error) {
 	s.handleOutcomeLocked(cause, now)
 	switch {
 	case s.plan.Payer == nil:
-	case orderly && !s.isTokenLate:
+	case orderly && now.Sub(s.resumedAt) > drainTimeout:
 		s.plan.Payer.Close()
 	default:
 		s.plan.Payer.Abandon()

@@ -156,7 +156,16 @@ func (s *source) receivePiece(conn Conn, piece *peerwire.Piece, current *assembl
 func (s *source) recordPiece() {
 	s.peer.mutex.Lock()
 	defer s.peer.mutex.Unlock()
-	s.pieceAt, s.isReceiving = time.Now(), true
+	now := time.Now()
+	s.recordProgressLocked(now)
+	s.pieceAt, s.isReceiving = now, true
+}
+
+// recordProgressLocked sets resumedAt if the outstanding requests have had no piece for drainTimeout.
+func (s *source) recordProgressLocked(now time.Time) {
+	if len(s.requests) > 0 && min(now.Sub(s.pieceAt), now.Sub(s.requests[0].sentAt)) > drainTimeout {
+		s.resumedAt = now
+	}
 }
 
 func (s *source) findRequestedChunk(index uint32) *manifest.Chunk {
@@ -182,7 +191,7 @@ func (s *source) discardAssembly(current *assembly) {
 // chunk is paid for even if the origin has supplied it meanwhile.
 func (s *source) payLocked(chunk *manifest.Chunk, now time.Time) error {
 	position := s.findRequest(s.encodeIndex(chunk.ID))
-	s.isTokenLate = now.Sub(s.requests[position].sentAt) > drainTimeout
+	s.recordProgressLocked(now)
 	// Small chunks of alternate audio do not count towards the source's delay or usefulness.
 	if chunk.ID.Track == s.track {
 		s.delay = min((s.delay+now.Sub(s.requests[position].sentAt))/2, maxDelay)

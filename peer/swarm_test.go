@@ -1,7 +1,11 @@
 package peer
 
 import (
+	"bytes"
+	"context"
 	"fmt"
+	"io"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -140,21 +144,56 @@ func TestBufferingPlayerDoesNotWaitForASlowUploader(t *testing.T) {
 	})
 }
 
-// The uploader stops within a chunk that takes longer than drainTimeout. The pair ends in order, but without the token.
+// stallingTransport returns connections that, once isStalled is set, buffer their input until the uploader
+// has closed them. Like a socket, they accept writes after that.
+type stallingTransport struct {
+	pipeTransport
+	isStalled *atomic.Bool
+}
+
+type stallingConn struct {
+	Conn
+	isStalled *atomic.Bool
+	buffered  io.Reader
+}
+
+func (t stallingTransport) Offer(ctx context.Context) ([]byte, func([]byte) (Conn, error), error) {
+	offer, connect, err := t.pipeTransport.Offer(ctx)
+	return offer, func(answer []byte) (Conn, error) {
+		conn, err := connect(answer)
+		return &stallingConn{Conn: conn, isStalled: t.isStalled}, err
+	}, err
+}
+
+func (c *stallingConn) Read(data []byte) (int, error) {
+	if !c.isStalled.Load() {
+		return c.Conn.Read(data)
+	}
+	if c.buffered == nil {
+		input, _ := io.ReadAll(c.Conn)
+		c.buffered = bytes.NewReader(input)
+	}
+	return c.buffered.Read(data)
+}
+
+func (c *stallingConn) Write(data []byte) (int, error) {
+	_, _ = c.Conn.Write(data)
+	return len(data), nil
+}
+
+// The uploader stops within a chunk. The downloader reads that chunk and the Goodbye only after the drain has timed out.
 func TestTokenAfterTheUploadersDrainIsCounted(t *testing.T) {
 	runSwarm(t, func(t *testing.T, s *swarm) {
-		link := new(Uplink)
-		uploader := s.startUploader("uploader", heldCount, Config{Uplink: link})
-		downloader := s.startViewer("downloader", s.rewriteMessages(peerwire.TypeToken, func(protocol.RawMessage) []byte { return nil }))
-		downloader.waitUntil(0, "a piece is sent", func(Statistics) bool {
-			rate, spareRate := link.MeasureRate(fastUpload)
-			return spareRate < rate
-		})
-		uploader.setUploadCap(500_000)
-		time.Sleep(time.Second)
+		isStalled, uploader := new(atomic.Bool), s.startUploader("uploader", heldCount, Config{})
+		uploader.setUploadCap(4_000_000)
+		downloader := s.startViewer("downloader", Config{Transports: []Transport{stallingTransport{pipeTransport{swarm: s}, isStalled}}})
+		downloader.waitForPeerChunks(0, protocol.ProofChunkCount)
+		time.Sleep(100 * time.Millisecond)
+		paidCount := downloader.countPeerChunks()
+		isStalled.Store(true)
 		uploader.setUploadCap(0)
 		time.Sleep(10 * time.Second)
-		testutil.RequireEqual(t, "chunks from peers", downloader.countPeerChunks(), 1)
+		testutil.RequireEqual(t, "chunks from peers", downloader.countPeerChunks(), paidCount+1)
 		s.requireSettlement(downloader, uploader)
 	})
 }
