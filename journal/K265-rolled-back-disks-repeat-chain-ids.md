@@ -16,7 +16,9 @@ A restart on earlier disks leaves such a pause, so its chains are beyond the arc
 
 Three places had assumed numbers without gaps:
 
-- An epoch with shorter windows is closed chain by chain behind a longer one, and would have allocated blocks for billions of skipped numbers. It now passes a run of over 65,536 numbers without a redemption. A real chain in such a run waits for the seal.
+- An epoch with shorter windows is closed chain by chain behind a longer one, and would have allocated blocks for billions of skipped numbers. It now closes only the first and the last block of a run of over 65,536 numbers without a redemption. A real chain between those keeps its escrow until the longer epoch's seal.
+  The first version looked for such a run only at the start of each tick. A tester of the fix showed that it then never found one after a redeemed chain, since each tick created the block in which the next began: an idle broker grew by 104 MiB in a minute.
+  The check now precedes the creation of each block. `TestShorterWindowsPassSkippedChainNumbersAfterAUsedBlock` fails without that, and the tester's script passes.
 - The settlement of a skipped number would have been booked to the shard's first account, and that account named as its payer.
 - Skipped numbers alone would have made an epoch, whose seal `--retire-key` awaits.
 
@@ -35,6 +37,8 @@ Three places had assumed numbers without gaps:
 The order of the two histories comes only from the clock. If the clocks return to the time of the disks, the restart cannot be told from the first one on those disks, whose chains the archive has, so it may choose the same numbers.
 The numbers also overlap after more than 1,024 chains a second between two shards, on average since their last pause, and for a chain that is opened before the leader's clock is confirmed. A shard below version 4 behaves as released.
 `TestChainOfDisksThatAreRolledBackWithTheirClocksIsLost` is expected to fail.
+
+If the operator keeps the rolled-back disks with `backup --accept-data-loss`, no restore tells the shards which chains are lost. A tester once saw such a chain credited without escrow, and the audit report it. That is outside the fault model, as before, and was not changed.
 
 ## Tests
 

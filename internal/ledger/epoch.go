@@ -102,14 +102,17 @@ func (s *Shard) closeOvertakingEpoch(payerShard uint16, received *receivedChains
 	for _, earlier := range received.epochs[:index] {
 		start = max(start, earlier.end)
 	}
-	// A long run without a redemption is one that op.SkipChainNumbers has left. Any real chain in it waits for the seal.
-	if used := min(received.marks.findUsedFrom(start), received.epochs[index].end); used > start+maxUnusedRun {
-		start = used
-	}
-	end := min(max(received.epochs[index].end, start), start+maxOvertakingChainsPerTick)
-	for sequence := start; sequence < end; sequence++ {
-		if mark, block := received.marks.editChain(&s.versions, sequence); mark != nil {
-			item := settlementItem{kind: itemClosed, generation: received.generation, sequence: sequence, value: uint32(*mark)}
+	end := start
+	for count := 0; end < received.epochs[index].end && count < maxOvertakingChainsPerTick; count, end = count+1, end+1 {
+		// A long run without a redemption is one that op.SkipChainNumbers has left. The check precedes the creation of each
+		// block. Only both ends of the run are closed, and any real chain between them waits for the seal.
+		if count > 0 && end%sequencesPerBlock == 0 {
+			if used := min(received.marks.findUsedFrom(end), received.epochs[index].end); used > end+maxUnusedRun {
+				end = used - sequencesPerBlock
+			}
+		}
+		if mark, block := received.marks.editChain(&s.versions, end); mark != nil {
+			item := settlementItem{kind: itemClosed, generation: received.generation, sequence: end, value: uint32(*mark)}
 			received.marks.closeChain(mark, block)
 			s.sendItem(payerShard, item)
 		}

@@ -88,7 +88,7 @@ func TestShorterWindowsPassSkippedChainNumbers(t *testing.T) {
 	d.redeemChain(short, 2, false)
 	d.serveFor(time.Minute)
 	expectEqual(t, "payer balance", d.getBalance(payer), protocol.Balance{Cash: 989_800, Escrow: 10_000})
-	if blockCount := len(d.shards[1].counterparts[0].received[0].marks.blocks); blockCount > 2 {
+	if blockCount := len(d.shards[1].counterparts[0].received[0].marks.blocks); blockCount > 3 {
 		t.Errorf("the payee's shard has %d blocks for two chains", blockCount)
 	}
 	expectEqual(t, "credit of the chain with the longer window", d.redeemChain(long, 1, false), Credit{TokenCount: 1})
@@ -115,4 +115,37 @@ func TestChainOfDisksThatAreRolledBackWithTheirClocksIsLost(t *testing.T) {
 		violation = fmt.Errorf("a chain without escrow is credited with %d tokens", credit.TokenCount)
 	}
 	testutil.ExpectBug(t, "K265", violation)
+}
+
+// The first skipped numbers share a block with a redeemed chain, and no chain after them is redeemed.
+func TestShorterWindowsPassSkippedChainNumbersAfterAUsedBlock(t *testing.T) {
+	for _, pause := range []time.Duration{4 * time.Second, time.Minute, 66 * time.Second, 24 * time.Hour} {
+		d := newFundedDevice(t, payword.Cash, 1_000_000)
+		d.upgradeShards()
+		d.resumeAfterPause(time.Minute)
+		d.setPolicy(func(policy *Policy) { policy.RedemptionWindow = time.Hour })
+		d.serveFor(10 * time.Second)
+		long := d.openChain(payee, 100)
+		d.redeemChain(long, 1, false)
+		d.setPolicy(useShortWindows)
+		d.serveFor(10 * time.Second)
+		for range 2 {
+			d.openChain(payee, 100)
+			d.resumeAfterPause(pause)
+		}
+		d.openChain(payee, 100)
+		d.serveFor(2 * time.Minute)
+		// A chain between two long runs waits for the seal.
+		if balance := d.getBalance(payer); balance.Escrow > 20_000 || pause <= 30*time.Second && balance.Escrow != 10_000 {
+			t.Errorf("after pauses of %v, the payer has %+v", pause, balance)
+		}
+		payerBlocks, payeeBlocks := d.shards[0].counterparts[1].issued[0].chains.blocks, d.shards[1].counterparts[0].received[0].marks.blocks
+		if count := max(len(payerBlocks), len(payeeBlocks)); count > maxUnusedRun/sequencesPerBlock+4 {
+			t.Errorf("after pauses of %v, a shard has %d blocks for four chains", pause, count)
+		}
+		expectEqual(t, "credit of the chain with the longer window", d.redeemChain(long, 2, false), Credit{TokenCount: 1})
+		d.serveFor(2 * time.Hour)
+		expectEqual(t, "payer balance after all windows", d.getBalance(payer), protocol.Balance{Cash: 999_800})
+		d.expectBalanced()
+	}
 }
