@@ -13,4 +13,7 @@ A redemption replays the timeline once for all its claims, and two of the four r
 
 **Measured** with the tester's script on a busy host, the chargebacks take 0.9 s, and no read of another account fails. The slowest read during the redemptions took 0.04 s.
 
-**Tests.** `TestManyChargebacksWithAnOpenChainBoundTheWorkOfARedemption` checks both bounds and the amounts. Half of the histories of `TestSeededLongTimelinesKeepTheirRangesAndTakeEachDepositOnce` are near or beyond the new limit.
+**Second find.** Another tester (a model) had 10,000 deposits in escrow when they were charged back, which took 33 s. Each chargeback visited the lots of all earlier ones that waited for the refund.
+It now stops at the first that it cannot collect, and only compares the numbers of the others.
+
+**Tests.** `TestChargebackDoesNotVisitEarlierOnesThatWaitForEscrow` shows the second fix. `TestManyChargebacksWithAnOpenChainBoundTheWorkOfARedemption` checks both bounds and the amounts. Half of the histories of `TestSeededLongTimelinesKeepTheirRangesAndTakeEachDepositOnce` are near or beyond the new limit.

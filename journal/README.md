@@ -424,3 +424,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K274: Many chargebacks of one account with an open chain stalled its shard](K274-many-chargebacks-stall-a-shard.md)
 - [K275: an override was accepted during an ordinary election](K275-override-during-an-election.md)
 - [K279: a running broker never noticed a damaged log or snapshot](K279-undetected-damage.md)
+- [K281: Refunded allowance does not return to the cash that a chargeback took for it](K281-refund-after-a-chargeback-changes-class.md)

@@ -70,7 +70,7 @@ func newChargebackCommand() *cobra.Command {
 				text = fmt.Sprintf("Reference %s was charged back before; nothing changed. It has taken %d.", chargeback.Reference, result.Amount)
 			}
 			if result.Pending > 0 {
-				text += fmt.Sprintf("\n%d more is in escrow, and is taken when its chains settle.", result.Pending)
+				text += fmt.Sprintf("\nUp to %d more is in escrow, and is taken when its chains settle.", result.Pending)
 			} else if result.Amount == 0 && result.Shortfall == 0 {
 				text += "\nThe deposit credited nothing, or corrections have taken it, or a later top-up has paid for it."
 			}

@@ -221,3 +221,33 @@ func TestManyChargebacksWithAnOpenChainBoundTheWorkOfARedemption(t *testing.T) {
 	testutil.RequireNoError(t, compareTotal(a, claimCount+1-75))
 	a.expectBalanced()
 }
+
+// A snapshot shares the pages of lots, so the allocated bytes count the lots that a chargeback edits.
+func TestChargebackDoesNotVisitEarlierOnesThatWaitForEscrow(t *testing.T) {
+	const depositCount, amount = 4000, 10
+	a := newOracleAccount(newOracleFixture(t), 0)
+	var chargebacks []*op.ChargeBack
+	for range depositCount {
+		chargebacks = append(chargebacks, a.depositDisputable(payword.Cash, amount))
+	}
+	terms := a.escrowAmount(depositCount*amount/4, 4)
+	var sizes []uint64
+	for index, chargeback := range chargebacks {
+		if index != 100 && index != depositCount-1 {
+			a.applyOperation(chargeback)
+			continue
+		}
+		snapshot := a.shards[0].Snapshot()
+		sizes = append(sizes, measureAllocatedBytes(func() { a.applyOperation(chargeback) }))
+		snapshot.Release()
+	}
+	if sizes[1] > sizes[0]+250_000 {
+		t.Errorf("the last chargeback allocated %d bytes, and the 101st %d", sizes[1], sizes[0])
+	}
+	a.expectReclaim(chargebacks[depositCount/2], 0, op.Reclaim{Pending: amount})
+	a.redeemChain(terms, 1, true)
+	for _, chargeback := range chargebacks {
+		a.expectReclaim(chargeback, amount, op.Reclaim{})
+	}
+	testutil.RequireNoError(t, compareTotal(a, -depositCount*amount/4))
+}

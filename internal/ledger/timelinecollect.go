@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"slices"
 
 	"github.com/novellastream/chunkpay/payword"
@@ -149,20 +150,37 @@ func (c *collection) computeClaims(class payword.Class, best *timelineReplay) (a
 	return awaited, max(0, uncertain-best.account.debt)
 }
 
+// collectArrears stops at the first arrear that it cannot take in full, because nothing is then left for later ones.
+func (c *collection) collectArrears() {
+	for ; len(c.t.arrears) > 0; c.t.arrears = c.t.arrears[1:] {
+		arrear := &c.t.arrears[0]
+		taken := c.collectChargeback(arrear.lotNumber, arrear.amount)
+		c.lots.editRow(&c.versions, arrear.lotNumber-1).value.remaining -= taken
+		if arrear.amount -= taken; arrear.amount > 0 {
+			return
+		}
+	}
+}
+
 // collectChargebacks takes the arrears, and the least that each chargeback of the timeline can come to.
 func (c *collection) collectChargebacks() {
-	pending := map[uint32]int64{}
-	for index := range c.t.arrears {
-		arrear := &c.t.arrears[index]
-		arrear.amount -= c.collectChargeback(arrear.lotNumber, arrear.amount)
-		pending[arrear.lotNumber] += arrear.amount
-	}
-	c.t.arrears = slices.DeleteFunc(c.t.arrears, func(arrear arrear) bool { return arrear.amount == 0 })
+	c.collectArrears()
+	pending, firstLotNumber := map[uint32]int64{}, uint32(math.MaxUint32)
 	for index := range c.t.steps {
 		if step := &c.t.steps[index]; step.isCharge() && step.lotNumber != 0 {
 			step.taken += c.collectChargeback(step.lotNumber, c.ranges[index].least-step.taken)
 			pending[step.lotNumber] += max(0, c.ranges[index].most-step.taken)
 			c.reportChargeback(index)
+			firstLotNumber = min(firstLotNumber, step.lotNumber)
+		}
+	}
+	// The escrow that a correction has released to a chargeback can be an arrear while the rest is a step.
+	for _, arrear := range c.t.arrears {
+		if arrear.lotNumber < firstLotNumber {
+			continue
+		}
+		if _, found := pending[arrear.lotNumber]; found {
+			pending[arrear.lotNumber] += arrear.amount
 		}
 	}
 	for lotNumber, amount := range pending {
