@@ -156,7 +156,12 @@ func (s *Shard) storeBillingHistory(row *accountRow, class payword.Class, histor
 
 // hasRecord reports whether any record is of the given kind.
 func (h *loadedHistory) hasRecord(kind billingKind) bool {
-	return slices.ContainsFunc(h.records, func(record billingRecord) bool { return record.kind == kind })
+	for index := range h.records {
+		if h.records[index].kind == kind {
+			return true
+		}
+	}
+	return false
 }
 
 func (h *loadedHistory) replayRecords() replayState {
@@ -168,9 +173,10 @@ func (h *loadedHistory) replayRecords() replayState {
 			uses = append(uses, refundableUse{record.use, max(0, record.use-replayed.deposits)})
 		}
 		replayed.applyUse(record.use)
-		replayed.applyOperation(record)
-		canceled := uses.cancelUnpaidUse(record)
-		replayed.deposits, replayed.owed = replayed.deposits-canceled, replayed.owed-canceled
+		if replayed.applyOperation(record); hasRefund {
+			canceled := uses.cancelUnpaidUse(record)
+			replayed.deposits, replayed.owed = replayed.deposits-canceled, replayed.owed-canceled
+		}
 	}
 	replayed.applyUse(h.use)
 	return replayed

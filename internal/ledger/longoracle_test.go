@@ -27,7 +27,7 @@ func TestSeededLongTimelinesKeepTheirRangesAndTakeEachDepositOnce(t *testing.T) 
 						a.fundAccount(a.account, payword.Promo, 1)
 					}
 				} else {
-					a.exceedReplayLimit(drawElement(random, disputableClasses), 58+random.IntN(10))
+					a.exceedReplayLimit(drawElement(random, disputableClasses), 39+random.IntN(10))
 				}
 				restoreShard(t, f.shards[0], encodeSnapshot(t, f.shards[0].Snapshot()))
 				for _, chain := range a.chains {
@@ -75,7 +75,7 @@ func (a *historyAccount) chargeBackAllDeposits() {
 	}
 }
 
-// exceedReplayLimit adds count deposits of class and their chargebacks. 64 of them reach maxReplayedRecordCount.
+// exceedReplayLimit adds count deposits of class and their chargebacks. 45 of them reach maxReplayedRecordCount.
 func (a *historyAccount) exceedReplayLimit(class payword.Class, count int) {
 	for range count {
 		reference := a.makeReference()

@@ -15,7 +15,7 @@ import (
 const maxTimelineLength = 256
 
 // maxReplayedRecordCount bounds the billingRecords that the chargebacks of a timeline replay in all.
-const maxReplayedRecordCount = 4096
+const maxReplayedRecordCount = 2048
 
 // timeline is the part of an account's history whose outcome depends on open chains. While the account has
 // flagHasTimeline, the deposits in its funds and the remainders of its expiring lots are out of date.

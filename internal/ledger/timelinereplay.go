@@ -106,6 +106,8 @@ type timelineReplay struct {
 	// histories is indexed by class, and loaded on demand. Without keepsHistories, no step may be a stepChargeback.
 	histories      [payword.Cash + 1]*loadedHistory
 	keepsHistories bool
+	// canAbsorb is set after a correction or a level. Only then does stepOutcome.isFinal matter.
+	canAbsorb bool
 	// openTokens has the open chains of allowance so far, if they count as redeemed.
 	openTokens tokenPositions
 	// outcomes is indexed like the steps.
@@ -165,6 +167,7 @@ func (r *timelineReplay) applyStep(step *timelineStep) stepOutcome {
 	account := &r.account
 	deposits, outcome := account.deposits.Of(step.class), stepOutcome{netBefore: account.computeNet()}
 	outcome.depositsBefore = *deposits
+	r.canAbsorb = r.canAbsorb || step.isCorrection() || step.isLevel()
 	var change int64
 	switch step.kind {
 	case stepNone, stepBoundary:
@@ -198,9 +201,12 @@ func (r *timelineReplay) applyStep(step *timelineStep) stepOutcome {
 	case stepChargeback:
 		history := r.ensureHistory(step.class)
 		history.recordUse(*deposits, step.day)
-		storedDeposits := history.replayStoredRecords()
+		var storedDeposits int64
+		if r.canAbsorb {
+			storedDeposits = history.replayStoredRecords()
+		}
 		outcome.taken, outcome.shortfall = history.omitDeposit(step)
-		outcome.isFinal = history.findRecord(step.fingerprint) < history.storedCount && history.replayStoredRecords() == storedDeposits
+		outcome.isFinal = r.canAbsorb && history.findRecord(step.fingerprint) < history.storedCount && history.replayStoredRecords() == storedDeposits
 		history.limitChargeback(step, &outcome, *deposits-history.deposits)
 		unusedPart := min(outcome.taken, *deposits-history.deposits)
 		*deposits -= unusedPart
