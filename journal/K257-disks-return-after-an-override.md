@@ -33,7 +33,8 @@ A caller with an earlier token or file is still served by hosts with the earlier
 requires the deposit to be acknowledged. In the second the override took place while they were down. Their disks, their files and all their messages are the same in both, so they act the same. [K70](K70-disk-from-before-a-restore.md) has that limit for a restore.
 
 A leader of release 0.4 reports no generation, and cannot be changed. Routers accept it, because it may as well be a rebuilt replica during an upgrade.
-Overrides that were made through the API, or whose reply the command did not receive, are not in the table.
+Overrides that were made through the API are not in the table. A tester of the fix showed that an interrupted command left none either. Its repeat now records the generations of the shards that serve, as
+`TestRepeatedOverrideRecordsAnInterruptedOne` shows. To record them before the request would stop a shard whose override then fails.
 
 ## Tests
 

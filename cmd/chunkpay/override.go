@@ -38,6 +38,11 @@ func newBrokerOverrideCommand() *cobra.Command {
 		if err != nil {
 			return "", err
 		}
+		if *accepted {
+			if err := recordInterruptedOverrides(command, cluster, status); err != nil {
+				return "", err
+			}
+		}
 		losslessRecovery := status.DescribeLosslessRecovery()
 		selected := slices.DeleteFunc(slices.Clone(status.Shards), func(shard admin.ShardStatus) bool {
 			return shard.Leader != 0 || len(shards) > 0 && !slices.Contains(shards, uint(shard.Shard)) ||
@@ -87,6 +92,23 @@ func newBrokerOverrideCommand() *cobra.Command {
 		}
 		return strings.Join(append(lines, fmt.Sprintf("Broker %d serves %d overridden shards.", id, len(selected))), "\n"), nil
 	})
+}
+
+// recordInterruptedOverrides records the generations that an earlier run has started without receiving the reply.
+func recordInterruptedOverrides(command *cobra.Command, cluster *config.Cluster, status *admin.Status) error {
+	// Each run raises OverrideGeneration before its first request.
+	if cluster.OverrideGeneration <= cluster.Restore.Generation {
+		return nil
+	}
+	for _, shard := range status.Shards {
+		if shard.Leader != 0 && shard.Generation > max(cluster.Restore.Generation, cluster.GetMinGenerations().Get(shard.Shard)) {
+			if err := cluster.RecordShardOverride(shard.Shard, shard.Generation); err != nil {
+				return fmt.Errorf("record generation %d of shard %d: %w", shard.Generation, shard.Shard, err)
+			}
+			command.PrintErrf("Shard %d has already started generation %d, which %s now records.\n", shard.Shard, shard.Generation, config.FileName)
+		}
+	}
+	return nil
 }
 
 // reachesBroker is false if status is nil.

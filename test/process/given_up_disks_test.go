@@ -144,3 +144,18 @@ func TestDisksThatAnOverrideGaveUpTakeNoDepositWithAnEarlierToken(t *testing.T) 
 	}
 	testutil.ExpectBug(t, "K257", violation)
 }
+
+func TestRepeatedOverrideRecordsAnInterruptedOne(t *testing.T) {
+	t.Parallel()
+	h := startOneShard(t)
+	h.requireBalancedAudit()
+	testutil.RequireNoError(t, errors.Join(h.Kill(cluster.Broker(2)), h.Kill(cluster.Broker(3))))
+	h.overrideShards(cluster.Broker(1))
+	// This is the file of a command that was killed before the reply.
+	settings := testutil.Must(config.Load(h.Config.Directory))
+	settings.Override = config.Override{}
+	testutil.RequireNoError(t, settings.Save())
+	h.waitUntil("the shard serves", func() bool { return testutil.Must(h.admin.GetStatus(h.ctx)).Serving })
+	h.requireOutput("broker override 1 --accept-data-loss", false, "Shard 0 has already started generation 1")
+	testutil.RequireEqual(t, "recorded generations", testutil.Must(config.Load(h.Config.Directory)).GetMinGenerations().Format(), "[1]")
+}
