@@ -187,6 +187,20 @@ export class Account {
     return this.#emitBalance(balance);
   }
 
+  /**
+   * Drops the stored entitlement if only a slow clock of the device keeps it. If the gateway's time is wrong instead, the
+   * ledger's next quote restores it. It never rejects.
+   */
+  async checkStoredEntitlement(swarm: CoreSwarm | undefined): Promise<void> {
+    await this.entitlementLoading;
+    const stored = this.#host.entitlement.current;
+    if (!stored || !swarm) return;
+    const timeMs = await swarm.fetchServerTime().catch(() => NaN);
+    if (!(timeMs >= stored.expiresAtMs) || this.#entitlement !== stored) return;
+    this.#updateEntitlement((holder) => holder.setEntitlement((this.#entitlement = undefined)));
+    this.refreshEntitlement();
+  }
+
   /** Without a ticket, only the header Date of a gateway shows that the device's clock is slow. */
   checkClock(swarm: CoreSwarm): void {
     if (!this.#session?.hasPremium || !this.#host.entitlement.takeDueMeasurement()) return;

@@ -95,6 +95,7 @@ export class Chunkpay {
       signal: this.#lifetime.signal,
       handleManifestChange: (hasSegment) => (hasSegment ? this.#leaveSwarm() : this.#restartSession()),
       getEntitlementLoading: () => this.#account.entitlementLoading,
+      checkStoredEntitlement: () => this.#account.checkStoredEntitlement(this.#swarm),
       handlePlayheadChange: () => {
         this.#followMedia();
         // A hidden tab may have no tick for a minute.

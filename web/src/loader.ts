@@ -34,6 +34,7 @@ const MANIFEST_OUTAGE_RETRY_DELAY_MS = 1000;
  * playlist waits for the stored entitlement.
  */
 const REFRESH_TIMEOUT_MS = 5000;
+const ENTITLEMENT_CHECK_TIMEOUT_MS = 2000;
 /** Matches a line of an HLS playlist that is a relative path. */
 const RELATIVE_URI_PATTERN = /^[^#\s/<][^:?\n]*(\?|$)/m;
 /** The status that a player gets for each code. Players retry after 502, which every other code becomes. */
@@ -48,6 +49,8 @@ export interface LoaderHost {
   handleManifestChange(hasSegment: boolean): void;
   /** It resolves once the stored entitlement, if any, has been applied. */
   getEntitlementLoading(): Promise<void>;
+  /** Drops a stored entitlement that has ended by a gateway's clock. It never rejects. */
+  checkStoredEntitlement(): Promise<void>;
   handlePlayheadChange(): void;
   handleRenditionChange(): void;
   reportError(error: unknown): void;
@@ -200,6 +203,9 @@ export class TitleLoader {
       // A player may keep its first codec or audio for the whole playback.
       if (this.ladder.hasPremiumCodec || this.ladder.limits.audio < Infinity)
         await waitForRefresh(this.#host.getEntitlementLoading());
+      // Some players stop for good if their first request is refused.
+      if (this.ladder.hasPremium)
+        await waitForRefresh(this.#host.checkStoredEntitlement(), ENTITLEMENT_CHECK_TIMEOUT_MS);
       this.#hasPlaylist = true;
     }
     const advertHosts = this.#options.rewrittenPlaylists?.advertHosts;
@@ -372,6 +378,6 @@ export class TitleLoader {
   }
 }
 
-function waitForRefresh(refreshing: Promise<unknown> | undefined): Promise<unknown> {
-  return Promise.race([refreshing, new Promise((resolve) => setTimeout(resolve, REFRESH_TIMEOUT_MS))]);
+function waitForRefresh(refreshing: Promise<unknown> | undefined, timeoutMs = REFRESH_TIMEOUT_MS): Promise<unknown> {
+  return Promise.race([refreshing, new Promise((resolve) => setTimeout(resolve, timeoutMs))]);
 }

@@ -115,6 +115,33 @@ describe("a page's entitlement", { skip: findSkipReason("chrome"), concurrency: 
     });
   }
 
+  for (const player of ["dash", "shaka"]) {
+    test(`is not used by player ${player} after its end, at a later visit with a clock that is 2 hours slow`, async (t) => {
+      const viewer = await (await createViewer(t, { player })).open(browser);
+      const expiresAtMs = await viewer.waitUntil("it has stored an entitlement", async () => {
+        await viewer.waitForPosition(0.1);
+        return viewer.page.evaluate(
+          async () => (await window.chunkpay.spend("quality", 5000)).entitlement?.expiresAtMs,
+        );
+      });
+      await viewer.page.goto("about:blank");
+      await viewer.waitUntil("premium has ended", () => Date.now() > expiresAtMs + 1000);
+      await viewer.page.evaluateOnNewDocument(shiftClock, -2 * HOUR_MS);
+      // The playlist follows the read of the storage, as it does behind a real network.
+      viewer.cdn.latencyMs = 300;
+      [viewer.cdn.requests.length, viewer.state.currentTime] = [0, 0];
+      await viewer.page.goto(viewer.pageUrl);
+      await viewer.waitUntil("it requests video", () =>
+        viewer.cdn.requests.some(({ path }) => /chunk-stream[012]/.test(path)),
+      );
+      assert.deepEqual(
+        viewer.cdn.requests.filter(isPremiumSegment).map(({ path }) => path),
+        [],
+      );
+      await viewer.waitForPosition(1);
+    });
+  }
+
   for (const [name, title, refusedPattern] of [
     ["the playlist of a free rendition", "premium", /media_0/],
     ["a free segment", "premium", /chunk-stream0/],

@@ -1,0 +1,14 @@
+# K280: an entitlement that had ended stopped dash.js and Shaka on a device whose clock is slow
+
+A tester, which is a model, found it in Chromium.
+
+**How it showed.** Premium had ended, and the viewer returned with a clock that was 10 minutes slow. The player started with the premium rendition and got status 403. dash.js stayed at 0 s, and Shaka failed.
+
+**Cause.** The page judged the stored entitlement by the device's clock until a ticket or a quote arrived, which is after the first segment.
+
+**Fix.** Before the top playlist of a title with premium renditions reaches the player, a page with such an entitlement reads a gateway's `Date`, and drops the entitlement if it has ended. If that date is wrong, the ledger's quote restores it.
+
+**Cost.** An entitled viewer sends one `HEAD` request for each title with premium renditions, and its first frame waits for the answer. Any viewer of such a title waits for the read of its storage. Both waits together end after 2 s.
+If no gateway answers in that time, or a proxy hides `Date`, the device's clock decides as before.
+
+**Tests.** "is not used by player ... after its end" in `web/test/entitlement.test.js` failed for both players without the fix. The tester's script passes.
