@@ -222,6 +222,18 @@ describe("a premium layout", { skip: findSkipReason("chrome"), concurrency: 6 },
     assertNoRefusal(viewer);
   });
 
+  test("dash.js keeps the lock after the page has reset maxBitrate", async (t) => {
+    await publishTitle(site.cluster, "reset", { form: "ladder", flags: ["--premium", "media_2.m3u8"] });
+    const viewer = await openViewer(t, { title: "reset", player: "dash", ...configureEstimate(20e6) }, /chunk-stream2/);
+    await viewer.waitForPosition(0.1);
+    await viewer.page.evaluate(() =>
+      window.player.updateSettings({ streaming: { abr: { maxBitrate: { video: -1 } } } }),
+    );
+    const isRefused = () => viewer.cdn.requests.some(({ status }) => status === 403);
+    await viewer.waitUntil("it plays on or is refused", ({ currentTime }) => currentTime > 10 || isRefused());
+    assertNoRefusal(viewer);
+  });
+
   /** Like `openViewer`, and waits until the page requests a premium segment with an entitlement of 30 s. */
   async function openEntitledViewer(t, config, premiumPattern) {
     const viewer = await openViewer(t, config, premiumPattern);
