@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"io"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/sleep"
@@ -14,6 +13,8 @@ const (
 	verifyInterval = 10 * time.Second
 	// verifyRate limits the mean rate of the reads, in bytes a second.
 	verifyRate = 2 << 20
+	// rewriteMargin covers the headers and the padding of the new segments, in bytes.
+	rewriteMargin = 8 << 20
 )
 
 // verifyFiles reads the log and the snapshots in rotation, and replaces damaged ones from memory. Otherwise only
@@ -44,7 +45,7 @@ func (n *Node) verifyLog() {
 		if n.lifetime.Err() != nil {
 			return
 		}
-		if err := n.store.VerifySegment(extent); errors.Is(err, store.ErrDamagedSegment) {
+		if err := n.store.VerifySegment(extent); errors.Is(err, store.ErrDamagedFile) {
 			n.repairLog(extent.Number, logSize, err)
 		}
 		n.waitAfterRead(uint64(extent.Size))
@@ -52,7 +53,7 @@ func (n *Node) verifyLog() {
 }
 
 func (n *Node) repairLog(damagedNumber, logSize uint64, damage error) {
-	if freeSpace, err := n.store.GetFreeSpace(); err == nil && freeSpace < logSize {
+	if freeSpace, err := n.store.GetFreeSpace(); err == nil && freeSpace < logSize+rewriteMargin {
 		n.config.Logger.Error("log is not rewritten, because the disk is full", "free_bytes", freeSpace, "error", damage)
 		return
 	}
@@ -70,7 +71,7 @@ func (n *Node) verifySnapshot(group GroupID) {
 	if n.step(func() { file = n.core.GetSnapshotFile(group) }); file == (core.SnapshotFile{}) {
 		return
 	}
-	if err := n.store.ReadSnapshot(file, func(io.Reader) error { return nil }); err != nil {
+	if err := n.store.VerifySnapshot(file); errors.Is(err, store.ErrDamagedFile) {
 		n.step(func() { n.core.ReplaceSnapshotFile(group, file, err) })
 	}
 	n.waitAfterRead(file.Size)

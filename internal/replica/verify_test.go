@@ -65,3 +65,13 @@ func TestRunningNodesReplaceTheirDamagedFiles(t *testing.T) {
 	}
 	c.checkValues()
 }
+
+func TestDamagedSnapshotThatCannotBeReplacedIsReported(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, newLayout(1, 3, 3))
+	c.writeValues(60)
+	c.waitUntil("the node has a snapshot", func() bool { return c.getNode(1).Status().Groups[0].SnapshotIndex > 0 })
+	disk := c.servers[1].disk
+	c.requireNoError(disk.RemoveAll(disk.PathJoin(testDataDirectory, "snapshots")))
+	c.waitForReason(1, "snapshot is damaged")
+}

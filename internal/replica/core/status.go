@@ -114,6 +114,8 @@ func (r *replica) getWaitReason() string {
 		return "the disk is full"
 	case r.isBlockedBySnapshot():
 		return fmt.Sprintf("no snapshot can be saved: %v", r.snapshots.saveErr)
+	case r.snapshots.replaceFile && r.snapshots.saveErr != nil:
+		return fmt.Sprintf("the snapshot is damaged, and cannot be saved again: %v", r.snapshots.saveErr)
 	case r.core.writer.blockedBySnapshot:
 		return "no snapshot of another shard can be saved"
 	case !r.core.writer.isUsable():

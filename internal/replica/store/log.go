@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"slices"
 
@@ -185,10 +186,12 @@ func (s *Store) startSegment() error {
 	} else if s.reusableCount > 0 {
 		s.segmentReadMutex.Lock()
 		err := files.Rename(s.getSegmentPath(s.segments[0].number), nextPath)
-		if s.segmentReadMutex.Unlock(); err != nil {
+		if s.segmentReadMutex.Unlock(); err == nil {
+			s.fileSize = s.segments[0].size
+		} else if !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		s.fileSize, s.segments = s.segments[0].size, s.segments[1:]
+		s.segments = s.segments[1:]
 	}
 	if s.file, err = files.OpenReadWrite(nextPath, vfs.WriteCategoryUnspecified); err != nil {
 		return err
@@ -239,7 +242,7 @@ func (s *Store) removeSurplusSegments() error {
 func (s *Store) removeOldestSegment() error {
 	s.segmentReadMutex.Lock()
 	defer s.segmentReadMutex.Unlock()
-	if err := s.options.FS.Remove(s.getSegmentPath(s.segments[0].number)); err != nil {
+	if err := s.options.FS.Remove(s.getSegmentPath(s.segments[0].number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	s.segments, s.reusableCount = s.segments[1:], s.reusableCount-1

@@ -1,15 +1,23 @@
 package store
 
 import (
-	"encoding/binary"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"syscall"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/novellastream/chunkpay/internal/replica/core"
 )
 
-// ErrDamagedSegment means that a start would not load what was synced to a segment.
-var ErrDamagedSegment = errors.New("log segment is damaged or missing")
+// directReadAlignment is a multiple of the block size of every device.
+const directReadAlignment = 4096
+
+// ErrDamagedFile means that a start would not load what was synced to a segment or a snapshot.
+var ErrDamagedFile = errors.New("file is damaged or missing")
 
 // SegmentExtent is the synced part of a segment.
 type SegmentExtent struct {
@@ -27,35 +35,79 @@ func (s *Store) ListNeededSegments() (extents []SegmentExtent) {
 
 // VerifySegment reads extent, and may be concurrent with Write. An obsolete segment can be reported as damaged.
 func (s *Store) VerifySegment(extent SegmentExtent) error {
-	path := s.getSegmentPath(extent.Number)
+	path, output := s.getSegmentPath(extent.Number), bytes.NewBuffer(make([]byte, 0, extent.Size))
 	s.segmentReadMutex.Lock()
-	content, err := s.readPrefix(path, extent.Size)
+	err := s.copyFromDevice(output, path, extent.Size)
 	s.segmentReadMutex.Unlock()
 	if err != nil {
 		return err
 	}
+	content := output.Bytes()
 	marker := content[:markerSize]
 	for rest := content; len(rest) > 0; {
 		var found bool
 		if _, rest, found = splitRecord(rest, marker); !found {
-			return fmt.Errorf("%w: the record of %s at offset %d fails its checksum", ErrDamagedSegment, path, len(content)-len(rest))
+			return fmt.Errorf("%w: the record of %s at offset %d fails its checksum", ErrDamagedFile, path, len(content)-len(rest))
 		}
 	}
 	return nil
 }
 
-// readPrefix does not report a lack of descriptors or memory as ErrDamagedSegment.
-func (s *Store) readPrefix(path string, size int) ([]byte, error) {
-	content := make([]byte, size)
+// VerifySnapshot reads file. An obsolete one can be reported as damaged.
+func (s *Store) VerifySnapshot(file core.SnapshotFile) error {
+	path, measured := s.getSnapshotPath(file), &checksumWriter{output: io.Discard}
+	err := s.copyFromDevice(measured, path, int(file.Size))
+	if err == nil && measured.hasher.Sum64() != file.Checksum {
+		return fmt.Errorf("%w: %s has checksum %x, expected %x", ErrDamagedFile, path, measured.hasher.Sum64(), file.Checksum)
+	}
+	return err
+}
+
+// copyFromDevice copies the first size bytes at path to output, which cannot fail. The page cache would
+// hide a fault of the device until the next reboot. A lack of descriptors or memory is no ErrDamagedFile.
+func (s *Store) copyFromDevice(output io.Writer, path string, size int) (err error) {
+	defer func() {
+		if isDamage(err) || errors.Is(err, syscall.EIO) {
+			err = fmt.Errorf("%w: %s: %w", ErrDamagedFile, path, err)
+		}
+	}()
 	file, err := s.options.FS.Open(path)
-	if err == nil {
-		_, err = io.ReadFull(file, content)
-		_ = file.Close() // the file was only read
+	if err != nil {
+		return err
 	}
-	if isDamage(err) || errors.Is(err, syscall.EIO) {
-		err = fmt.Errorf("%w: %s: %w", ErrDamagedSegment, path, err)
+	defer func() { _ = file.Close() }() // the file was only read
+	bypassPageCache(file)
+	buffer := make([]byte, snapshotBufferSize+directReadAlignment)
+	buffer = buffer[-uintptr(unsafe.Pointer(&buffer[0]))%directReadAlignment:][:snapshotBufferSize]
+	for ; size > 0; size -= len(buffer) {
+		readSize, err := file.Read(buffer)
+		if err != nil {
+			return err
+		} else if readSize < min(size, len(buffer)) {
+			return io.ErrUnexpectedEOF
+		}
+		_, _ = output.Write(buffer[:min(size, len(buffer))])
 	}
-	return content, err
+	return nil
+}
+
+// checkCurrentSegment fails if the path of the open segment has no file, or one that starts differently.
+// The directory may then hold another ledger, such as a restored one, which a new segment would supersede.
+func (s *Store) checkCurrentSegment() error {
+	path := s.getSegmentPath(s.segments[len(s.segments)-1].number)
+	named, err := s.options.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = named.Close() }() // the file was only read
+	var markers [2][markerSize]byte
+	for index, file := range []vfs.File{s.file, named} {
+		_, _ = file.ReadAt(markers[index][:], 0) // Damage has the same effect on both reads of one file.
+	}
+	if markers[0] != markers[1] {
+		return fmt.Errorf("%s is no longer the file that this process writes", path)
+	}
+	return nil
 }
 
 // RewriteLog copies the whole log from memory to new segments, so that no start reads segment damagedNumber. It does nothing
@@ -64,12 +116,8 @@ func (s *Store) RewriteLog(damagedNumber uint64) (isRewritten bool, err error) {
 	if damagedNumber < s.segments[s.reusableCount].number || s.purgeEnd != 0 {
 		return false, nil
 	}
-	// The directory may now hold another ledger, such as a restored one, which a new segment would supersede.
-	path := s.getSegmentPath(s.segments[len(s.segments)-1].number)
-	if marker, err := s.readPrefix(path, markerSize); err != nil {
+	if err := s.checkCurrentSegment(); err != nil {
 		return false, err
-	} else if binary.LittleEndian.Uint64(marker) != s.marker {
-		return false, fmt.Errorf("%s is no longer the file that this process writes", path)
 	}
 	if err := s.startSegment(); err != nil {
 		return false, err
@@ -79,5 +127,6 @@ func (s *Store) RewriteLog(damagedNumber uint64) (isRewritten bool, err error) {
 		return false, err
 	}
 	// Only a new header releases the dead segments.
-	return true, s.startSegment()
+	err = s.startSegment()
+	return err == nil, err
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"os"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -36,7 +37,7 @@ func TestRewrittenLogLoadsAfterDamageToAnySegment(t *testing.T) {
 			content = content[:offset]
 		}
 		writeFile(t, files, s.getSegmentPath(damaged.Number), content)
-		if err := s.VerifySegment(damaged); !errors.Is(err, ErrDamagedSegment) {
+		if err := s.VerifySegment(damaged); !errors.Is(err, ErrDamagedFile) {
 			t.Fatalf("seed %d: VerifySegment = %v, expected damage", seed, err)
 		}
 		testutil.RequireEqual(t, "the log is rewritten", testutil.Must(s.RewriteLog(damaged.Number)), true)
@@ -60,5 +61,50 @@ func TestLogIsNotRewrittenIntoAReplacedDirectory(t *testing.T) {
 	testutil.RequireNoError(t, files.Rename(other.Directory, "/data"))
 	if _, err := s.RewriteLog(s.ListNeededSegments()[0].Number); err == nil {
 		t.Error("RewriteLog has written to the directory of another process")
+	}
+}
+
+func TestLogIsRewrittenAfterDamageToItsMarker(t *testing.T) {
+	files := vfs.NewMem()
+	s := openFormattedStore(t, files)
+	current := s.ListNeededSegments()[len(s.ListNeededSegments())-1]
+	testutil.Must(s.file.WriteAt(make([]byte, markerSize), 0))
+	testutil.RequireEqual(t, "the segment is damaged", errors.Is(s.VerifySegment(current), ErrDamagedFile), true)
+	testutil.RequireEqual(t, "the log is rewritten", testutil.Must(s.RewriteLog(current.Number)), true)
+}
+
+func TestLogContinuesWithoutADeletedSegment(t *testing.T) {
+	for seed := range uint64(10) {
+		random, files := rand.New(rand.NewPCG(seed, 0)), vfs.NewMem()
+		s, expected := openFormattedStore(t, files), core.FormatDisk(1, newOptions(t, files).Layout)
+		for len(s.ListNeededSegments()) < 3 {
+			writeRandomBatch(t, random, s, &expected)
+		}
+		for _, deleted := range s.segments[:len(s.segments)-1] {
+			testutil.RequireNoError(t, files.Remove(s.getSegmentPath(deleted.number)))
+		}
+		testutil.Must(s.RewriteLog(s.ListNeededSegments()[0].Number))
+		for range 60 {
+			writeRandomBatch(t, random, s, &expected)
+		}
+		testutil.RequireNoError(t, s.Close())
+		testutil.RequireEqual(t, "the log loads whole", bytes.Equal(encodeDisk(loadDisk(t, newOptions(t, files))), encodeDisk(expected)), true)
+	}
+}
+
+// Direct reads fail for a buffer, an offset or a length that is not aligned.
+func TestSnapshotsOfAnySizeAreVerifiedOnARealDisk(t *testing.T) {
+	options := newOptions(t, vfs.Default)
+	options.Directory = t.TempDir()
+	s, _, err := Open(options)
+	testutil.RequireNoError(t, err)
+	defer s.Close()
+	for _, size := range []int{1, directReadAlignment + 1, snapshotBufferSize, 2*snapshotBufferSize + 7} {
+		file := testutil.Must(s.SaveSnapshot(bytes.NewReader(bytes.Repeat([]byte{1}, size))))
+		testutil.RequireNoError(t, s.VerifySnapshot(file))
+		for _, damagedSize := range []int{size - 1, size} {
+			testutil.RequireNoError(t, os.Truncate(s.getSnapshotPath(file), int64(damagedSize)))
+			testutil.RequireEqual(t, "the snapshot is damaged", errors.Is(s.VerifySnapshot(file), ErrDamagedFile), true)
+		}
 	}
 }
