@@ -426,3 +426,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K275: an override was accepted during an ordinary election](K275-override-during-an-election.md)
 - [K279: a running broker never noticed a damaged log or snapshot](K279-undetected-damage.md)
 - [K281: Refunded allowance does not return to the cash that a chargeback took for it](K281-refund-after-a-chargeback-changes-class.md)
+- [K283: audio that was bought ahead was evicted unread from a small cache](K283-prefetched-audio-is-evicted.md)

@@ -75,6 +75,16 @@ func (p *Peer) prefetchAudio(read *manifest.Chunk) {
 	}
 }
 
+// isPrefetchedAudioLocked reports whether the cached chunk id is unread alternate audio within the read-ahead of
+// the cursor. That includes audio before the cursor, because a player may read its audio later than its video.
+func (c *chunkCache) isPrefetchedAudioLocked(id manifest.ChunkID) bool {
+	if !c.env.window.started || !c.find(id).unread || !c.env.isSharedAudio(id.Track) {
+		return false
+	}
+	cursor, chunk := c.env.title.PeekChunk(c.env.window.cursor), c.env.title.PeekChunk(id)
+	return cursor != nil && chunk != nil && (chunk.Start-cursor.Start).Abs() < c.env.getReadAheadLocked()
+}
+
 // requestBeyondPipelineLocked asks a source that satisfies holds for chunk, although its requests for
 // video would take longer than timeout. An uploader serves the earliest deadline first, or answers Busy.
 func (d *downloader) requestBeyondPipelineLocked(chunk *manifest.Chunk, timeout time.Duration, now time.Time, holds func(*source) bool) {

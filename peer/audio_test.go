@@ -158,3 +158,39 @@ func TestAudioThatIsReadWithItsVideoComesFromAPeer(t *testing.T) {
 		}
 	}
 }
+
+// The read-ahead of the video alone exceeds this cache, so every other chunk is a candidate for eviction.
+func TestPrefetchedAudioIsNotEvictedUnread(t *testing.T) {
+	for _, audioLag := range []uint32{0, 4} {
+		t.Run(fmt.Sprint("audioLag=", audioLag), func(t *testing.T) {
+			runSwarm(t, func(t *testing.T, s *swarm) {
+				title := buildDubbedTitle(t, time.Second, manifest.ChunkSize)
+				uploader := s.startViewerOf(title, "uploader", Config{Settings: Settings{UploadBitsPerSecond: fastUpload}})
+				for index := range uint32(120) {
+					uploader.readChunk(0, index)
+					uploader.readChunk(1, index)
+				}
+				time.Sleep(3 * time.Second)
+				downloader := s.startViewerOf(title, "downloader", Config{Settings: Settings{CacheSize: 2 * manifest.ChunkSize}})
+				for index := range uint32(60) {
+					if downloader.readChunk(0, index); index >= audioLag {
+						if source := downloader.readChunk(1, index-audioLag); index >= 30 {
+							testutil.RequireEqual(t, fmt.Sprint("source of audio ", index-audioLag), source, SourcePeer)
+						}
+					}
+					time.Sleep(time.Second)
+				}
+				// Audio that stays unread, as after a change of language, is evicted once the cursor has passed it.
+				for index := uint32(60); index < 120; index++ {
+					downloader.readChunk(0, index)
+					time.Sleep(time.Second)
+				}
+				downloader.mutex.Lock()
+				defer downloader.mutex.Unlock()
+				for _, cached := range downloader.cache.listRanges() {
+					testutil.RequireEqual(t, "track of a cached range", cached.First.Track, 0)
+				}
+			})
+		})
+	}
+}

@@ -114,7 +114,7 @@ func (c *chunkCache) getCapacityLocked() int64 {
 // evictLocked applies the cache size and returns the chunks to delete from the store.
 func (c *chunkCache) evictLocked() []manifest.ChunkID {
 	return c.evict(c.getCapacityLocked(), func(id manifest.ChunkID) bool {
-		return c.env.window.contains(id) || c.pinCounts[id] > 0
+		return c.env.window.contains(id) || c.pinCounts[id] > 0 || c.isPrefetchedAudioLocked(id)
 	})
 }
 
