@@ -22,7 +22,20 @@ If the payee's shard keeps a redemption and the payer's shard loses the chain's 
 | Let the platform pay | This is what `restore` does: it takes `unfunded_credit` from the fees, and prints the sum |
 
 A second review by a model checked this. To name the payer in each redemption would cover the testers' case, in which the deposit survives, but not the general one: if the deposit is lost with the open, no debit is funded,
-so either acknowledged credit is reversed or the accounts hold more than the surviving deposits. That partial fix is possible, since the terms name the payer, but it was not built: it adds 16 bytes to each claim of 24 in every log, and a debit outside the log to the accounting of deposits, and leaves the bug open. An override cannot even take the sum from the fees,
+so either acknowledged credit is reversed or the accounts hold more than the surviving deposits. An override cannot even take the sum from the fees,
 because it reconciles nothing while the other shards serve. Its audit reports the sum as `unfunded_credit`.
+
+**Attempt.** The partial fix was built and discarded. Each claim carried the payer from its terms, and the restore debited that payer if its available credit in the chain's class covered the redemption. No way without that field was found:
+a chain's ID names only shards and a sequence, and the one entry that links it to the payer is the lost open.
+
+| Check | Result |
+| --- | --- |
+| The script with a restore, and `TestRestoreLeavesNoCreditWithoutAPayer` | No unfunded credit |
+| The script with an override | Still fails, with 720 micro-credits more than was deposited |
+| Log size in `BenchmarkApply` | 64.3 bytes for each operation in place of 56.3, with batches of 1,024. The host was too busy to compare times |
+| `TestStoredLogsReplayToTheSameStateAndUpgrade` | Fails, because the attempt changed the encoding of the existing operation |
+
+The last failure is not inherent. A release would need a second kind of redemption that leaders write only at version 4, and that was not built: it changes the path of every payment, with no time left to test a rolling upgrade.
+So a fix for a restore in which the payer's credit survives is possible, and is missing.
 
 The writes are gone from every disk and from the archive, which is outside the fault model. The two scripts that expect no such credit still fail, and `TestRestoreLeavesNoCreditWithoutAPayer` is marked as an expected failure.

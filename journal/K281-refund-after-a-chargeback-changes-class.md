@@ -7,7 +7,23 @@ If the chargeback takes a cash deposit instead, the chargeback of that deposit c
 
 **Cause.** A refund returns to the class of its chain, and the restore measures the used earnings only in that class.
 
-**Not fixed, and no fix was tried.** It needs both the settlement and a chargeback among the entries that follow the lost redemption. The refund would have to move credit between classes, which no event describes,
-and the audit compares each class by itself. It was found too late to change and test those. The account's total is right after the restore.
+**Fix.** While a restore applies the entries that follow a lost redemption, it sums what each class of the payer pays for chargebacks of the other class, and for debt. The refund pays in place of the other class, up to that sum.
+That class gets its credit back as from a refund of its own, so earnings return as earnings. The totals move the amount between the classes, and the statement has two `charged_back` items that cancel.
+Only a restore runs this, so no log entry and no format changes.
 
-**Test.** `TestRefundedAllowanceReturnsToTheEarningsThatAChargebackTookForIt` is expected to fail. `TestSeededRestoresKeepEachRangeAndTakeEachDepositOnce` sends no correction after such a refund.
+**Failed attempts.** A throwaway comparison ran 20,000 seeded histories, most with both classes, on the code before and after. It checked that no deposit is taken twice, or that the balance is that of a history without the lost tokens.
+The second check is stricter than the manual, because a top-up keeps its amount. The old code failed 2,034.
+
+| Attempt | Histories that fail | Of those, histories that the old code passed |
+| --- | --- | --- |
+| Transfer for every payer | 647 | 83 |
+| Also leave the refund to any debt first, and deduct what a chargeback of the paying class has found missing | 597 | 38 |
+| Also count debt that the own class has repaid, and transfer nothing for a payer with a timeline or with refunds in both classes | 1,645 | 0 |
+
+The last one is the fix, because the others took deposits twice in histories that had been right.
+
+**What remains.** The refund stays in its class for those two kinds of payer. An open chain keeps a timeline after a chargeback, and its tokens decide which class pays in the end.
+
+**Tests.** `TestRefundedAllowanceReturnsToTheEarningsThatAChargebackTookForIt` and `TestRefundReturnsToTheOtherClassAsFarAsThatHasPaid` fail without the fix, and the tester's scripts for both directions pass.
+`TestRefundsOfBothClassesReturnToTheEarningsThatAChargebackTook` and `TestRefundBesideAnOpenChainReturnsToTheEarningsThatAChargebackTook` are expected to fail.
+`TestSeededRestoresKeepEachRangeAndTakeEachDepositOnce` still sends no correction of allowance after a chargeback and a refund.

@@ -116,7 +116,7 @@ func TestSeededRestoresKeepEachRangeAndTakeEachDepositOnce(t *testing.T) {
 				a, class := newRestoredAccount(t), disputableClasses[index%2]
 				a.sendRandomCommands(random, class, []string{"deposit", "deposit", "earn", "correction", "chargeback"})
 				a.restoreShards(random)
-				// TestRefundedAllowanceReturnsToTheEarningsThatAChargebackTookForIt shows the case that this omits.
+				// TestRefundsOfBothClassesReturnToTheEarningsThatAChargebackTook shows a case that this omits.
 				hasChargeback := slices.ContainsFunc(a.steps, func(step historyStep) bool { return step.name == "chargeback" })
 				if class == payword.Cash || !hasChargeback {
 					a.credited += a.applyOperation(&op.Adjust{Account: a.account, Reference: a.makeReference(), Class: class, Amount: -1 - random.Int64N(200)}).Amount

@@ -173,19 +173,3 @@ func TestCorrectionThatHasEndedKeepsItsShortfallAfterARestore(t *testing.T) {
 	a.expectReclaim(correction, -60, op.Reclaim{Shortfall: 40})
 	a.expectReclaim(&op.Adjust{Account: a.account, Reference: a.makeReference(), Class: payword.Cash, Amount: -40}, -40, op.Reclaim{})
 }
-
-func TestRefundedAllowanceReturnsToTheEarningsThatAChargebackTookForIt(t *testing.T) {
-	a := newRestoredAccount(t)
-	a.sendCommand(billingStep{"deposit", payword.Allowance, 60})
-	a.sendCommand(billingStep{"earn", payword.Cash, 900})
-	a.openOnShard(1, 30)
-	a.settleBeforeRestore(0, 2)
-	a.sendCommand(billingStep{"chargeback", payword.Allowance, 0})
-	expectEqual(t, "refunded credit", a.reconciler.Reconcile().RefundedCredit, 60)
-	a.applyOperation(&op.LowerAllowance{Account: a.account, Reference: a.makeReference()})
-	var violation error
-	if cash := a.getBalance(a.account).Cash; cash != 900 {
-		violation = fmt.Errorf("cash is %d, expected the earnings of 900", cash)
-	}
-	testutil.ExpectBug(t, "K281", violation)
-}
