@@ -9,7 +9,7 @@ A tester, which is a model, found it in Chromium. **It is fixed for all four pla
 **Fix.** The loader reads every rendition of the top playlist into a `Ladder`, and the adapters exclude single renditions. They identify one by its declared bit rate and codec, since Shaka does not tell its URL and steering changes it. An unknown bit rate is still compared with the limit.
 
 - hls.js has only a cap. That is now the highest free level, and an automatic choice of a premium level below it is replaced with a free one.
-- Shaka's criteria and its ABR manager get only free variants. Before either runs, Shaka drops all codecs but one for each resolution, so the adapter puts premium streams into groups of their own. That relies on how Shaka 5.3 forms the key of a group. An entitled viewer still gets the premium codec.
+- Shaka's criteria and its ABR manager get only free variants. Before either runs, Shaka drops all codecs but one for each resolution, so the adapter puts premium streams into groups of their own. That relies on how Shaka 5.3 forms the key of a group. An entitled viewer still gets the premium codec if that has every size. A tester (a model) found that removing single free variants for it made a purchase lower the picture, so all or none are removed.
 - In dash.js, `maxBitrate` is now above the highest free Representation, and the rules do not see the premium ones. So a page that sets `maxBitrate` later no longer lifts the lock. The first track of a period is replaced as soon as it is chosen. A first attempt did that at `streamInitialized`, when dash.js had already scheduled a premium segment and then reported it as not available.
 - video.js disables single playlists.
 

@@ -13,6 +13,8 @@ dash.js also leaves an audio AdaptationSet that is all premium. video.js plays o
 
 - The adapters do not change the language. A player that selects one without a free rendition, as a default may make it, gets status 403.
 - Premium audio with the bit rate and the codec of a free Representation is not locked, because a premium language would otherwise lock the free ones.
+- If the default of every HLS audio group is premium, no variant is locked, and hls.js and video.js play nothing without premium.
+- video.js cannot switch between audio groups whose renditions have different names, as Shaka Packager gives them without `hls_name`. It stalls when a purchase unlocks the other group. Before the fix, such a title did not start without premium. This case has no test.
 - video.js has no way to change the audio Representation during playback, so it keeps its first choice after a purchase and after the entitlement's end.
 
 **Tests.** `web/test/premium-layouts.test.js` and `web/test/renditions.test.js`, each with an expected failure.

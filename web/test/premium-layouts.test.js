@@ -234,6 +234,29 @@ describe("a premium layout", { skip: findSkipReason("chrome"), concurrency: 6 },
     assertNoRefusal(viewer);
   });
 
+  test("Shaka keeps the best size after a purchase if only that has a premium codec", async (t) => {
+    const playlist = formatCodecPlaylist([300e3, 900e3, 210e3, 630e3]).replace(/.*\nmedia_2.m3u8\n/, "");
+    const editMpd = (text) => text.replace(/<Representation id="2"[^]*?<\/Representation>/, "");
+    const layout = { command: CODECS_COMMAND, sets: ["0,1", "2,3"], playlist, editMpd, premiumIndexes: [3] };
+    await publishLayout(site.cluster, "top-codec", layout);
+    // Without smooth switching, Shaka keeps to one codec.
+    const { shakaConfig } = configureEstimate(20e6);
+    shakaConfig.mediaSource = { codecSwitchingStrategy: "reload" };
+    const viewer = await openViewer(t, { title: "top-codec", player: "shaka", shakaConfig }, /chunk-stream3/);
+    await viewer.waitForPosition(0.1);
+    await site.cluster.run("deposit", viewer.account, 1_000_000);
+    await viewer.page.evaluate(() => window.chunkpay.spend("quality", 500_000));
+    const listHeights = () => {
+      const variants = window.player.getManifest().variants;
+      const criteria = window.player.getConfiguration().adaptationSetCriteriaFactory();
+      criteria.configure({ preferredAudio: [], preferredVideo: [], codecSwitchingStrategy: "reload" });
+      // Of two codecs with equally many variants, Shaka takes the first.
+      const sorted = [...variants].sort((left, right) => left.bandwidth - right.bandwidth);
+      return Array.from(criteria.create(sorted).values(), ({ video }) => video.height);
+    };
+    assert.ok((await viewer.page.evaluate(listHeights)).includes(72));
+  });
+
   /** Like `openViewer`, and waits until the page requests a premium segment with an entitlement of 30 s. */
   async function openEntitledViewer(t, config, premiumPattern) {
     const viewer = await openViewer(t, config, premiumPattern);

@@ -68,7 +68,7 @@ function removeLocked(variants: Variant[], ladder: Ladder | undefined): Variant[
   return withFreeAudio.length > 0 ? withFreeAudio : unlocked;
 }
 
-/** Removes the free variants that Shaka would have dropped for a premium codec, had their streams been in one group. */
+/** Removes the free variants if Shaka would have dropped all for a premium codec, had their streams been in one group. */
 function removeSuperseded(variants: Variant[], ladder: Ladder): Variant[] {
   if (!ladder.hasPremiumCodec) return variants;
   const premiumVariants = variants.filter((variant) => hasPremiumVideo(variant, ladder));
@@ -81,5 +81,7 @@ function removeSuperseded(variants: Variant[], ladder: Ladder): Variant[] {
         premium.video?.hdr === video?.hdr &&
         premium.video?.codecs.slice(0, 3) !== video?.codecs.slice(0, 3),
     );
-  return variants.filter((variant) => premiumVariants.includes(variant) || !isSuperseded(variant));
+  // Shaka may keep to the codec of the remaining free variants, and would then lack the best of those.
+  const isReplaced = variants.every((variant) => premiumVariants.includes(variant) || isSuperseded(variant));
+  return isReplaced ? premiumVariants : variants;
 }
