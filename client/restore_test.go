@@ -131,6 +131,7 @@ func TestRunningClientChecksTheGenerationBeforeALoss(t *testing.T) {
 }
 
 // A second restore from another copy of the archive can start the generation that the client already knows.
+// The client then gets the same replies as without a restore, where these tokens are lost, so a fix needs a longer reply.
 func TestCreditedTokensAreNotLostAfterARepeatedGeneration(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		var violation error

@@ -27,5 +27,5 @@ Calling every such token unknown would undo K3.
 
 **Tests.** `TestWalletReportsTheOutcomeOfARestore` fails in both forms without the fix. `TestOutcomeOfTokensAfterARestore` and `TestEarningsThatARestoreTookBackHideNoLaterCredit` cover the arithmetic.
 `TestCreditedTokensAreNotLostAfterAnUnseenRestore`, `TestRunningClientChecksTheGenerationBeforeALoss` and, on real processes, `TestTokensThatARestoreHasKeptAreNotLost` fail without the comparison of generations.
-`TestCreditedTokensAreNotLostAfterARepeatedGeneration` is an expected failure.
+`TestCreditedTokensAreNotLostAfterARepeatedGeneration` is an expected failure. Its replies equal those of a passing case without a restore, so no change of the client alone can end it.
 `TestOvertakenReplyDoesNotLowerTheEarnings` delivers two replies in reverse order, and fails if the client does not keep the higher `Balance.Earned`.

@@ -1,4 +1,4 @@
-# K246: `watch` gets no alternate audio from peers
+# K246: `watch` got no alternate audio from peers
 
 Found by a tester (a model), against the unchanged programs. It cost only the share of bytes that peers serve.
 

@@ -1,4 +1,4 @@
-# K258: In a long timeline, a chargeback can take later earnings in place of allowance
+# K258: In a long timeline, a chargeback could take later earnings in place of allowance
 
 **Found by** a tester, which is a model, as a lead from reading the code. A unit test confirmed it.
 

@@ -36,7 +36,7 @@ See `TestCorrectionTakesADepositThatRepaidDebtForEscrowedEarnings`.
 
 ## Cost
 
-A monthly subscriber with disputable deposits takes about 280 bytes after six months, where it took about 65. That is a projected 5.6 GB over all shards for 20 million.
+A monthly subscriber with disputable deposits takes about 280 bytes after six months, where it took about 65. That is a projected 5.6 GB over all shards for 20 million. [K255](K255-long-timeline-uses-earnings-twice.md) adds 8 bytes.
 
 ## Tests
 

@@ -391,7 +391,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K243: The chargeback of a top-up from 0.4 took allowance that was corrected before it](K243-top-up-assumes-corrected-allowance.md)
 - [K247: a withdrawn gateway kept a broker's shards away from every viewer](K247-withdrawn-gateway.md)
 - [K245: `seed` deleted its cache if the origin was down at its start](K245-cache-deleted-in-an-outage.md)
-- [K246: `watch` gets no alternate audio from peers](K246-alternate-audio-in-watch.md)
+- [K246: `watch` got no alternate audio from peers](K246-alternate-audio-in-watch.md)
 - [K248: a premium ladder below the free one stops viewers without premium](K248-premium-below-free.md)
 - [K249: a page does not lock a premium audio rendition](K249-premium-audio.md)
 - [K260: a refused request for a free file was repeated with the entitlement](K260-entitlement-for-free-files.md)
@@ -407,7 +407,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K253: Many expiring deposits of one account stalled its shard](K253-many-expiring-deposits.md)
 - [K254: A chargeback charged tokens that a restore had refunded](K254-chargeback-charges-restore-refund.md)
 - [K255: Beyond 256 billing operations, earnings paid both a chain and an invoice](K255-long-timeline-uses-earnings-twice.md)
-- [K258: In a long timeline, a chargeback can take later earnings in place of allowance](K258-long-timeline-takes-earnings.md)
+- [K258: In a long timeline, a chargeback could take later earnings in place of allowance](K258-long-timeline-takes-earnings.md)
 - [K252: a running backup never found the successor of its only broker](K252-backup-loses-a-replaced-broker.md)
 - [K256: `reconcile --since` skipped the operations that an abandoned restore brought back](K256-reconcile-since-skips-returned-operations.md)
 - [K257: disks that an override had given up acknowledged a deposit, which was then lost](K257-disks-return-after-an-override.md)
