@@ -30,6 +30,8 @@ The first version did so after any chunk that took 3 s, which also abandoned the
 Gateways relay a release only if it decodes as a commitment, so the token takes the place of the signature, and gateways of 0.4.0 need no change. Payees of 0.4.0 ignore it as a repeat. The anchor would have been the natural field,
 but a gateway submits the anchor of a viewer that has left, and a false tag counts against the account's limits.
 
+**Rerun.** The case of the table was repeated three times in Chromium after the fix. In all six stalls of 8 s, three in each order, `spent` equalled the charge and `earned` the credit.
+
 **Cost.** One frame with up to three signals for each abandoned pair that has paid. The final redemption of a chain with unpaid bytes can leave up to 30 s later, but still within 57 s.
 If the uploader crashes in that wait, the chain's escrow returns at the seal, like that of its open pairs. The web download grew by 3.3 KB with gzip.
 
