@@ -159,13 +159,15 @@ func (c *Service) OverrideShard(ctx context.Context, override admin.Override, id
 }
 
 // canElectLeader reports whether a shard has no leader, although a majority of its voters takes part in elections.
+// A recovering replica counts if all others are reachable, since their replies end its recovery.
 func canElectLeader(status admin.ShardStatus) bool {
+	canRecover := !slices.ContainsFunc(status.Replicas, func(replica admin.ReplicaStatus) bool { return replica.Role == roleUnreachable })
 	voterCount, activeCount := 0, 0
 	for _, replica := range status.Replicas {
 		if replica.Role != "learner" {
 			voterCount++
 		}
-		if replica.Role == "leader" || replica.Role == "follower" || replica.Role == "candidate" {
+		if replica.Role == "leader" || replica.Role == "follower" || replica.Role == "candidate" || canRecover && replica.Role == "recovering" {
 			activeCount++
 		}
 	}
