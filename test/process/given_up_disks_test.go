@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/load/cluster"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -60,6 +62,19 @@ func depositOnce(ctx context.Context, client *adminclient.Client) error {
 	return results[0].Err()
 }
 
+// requireRefusedReads covers the reads that do not pass a broker's router.
+func (h *harness) requireRefusedReads(client *adminclient.Client) {
+	h.t.Helper()
+	_, statementErr := client.GetHistory(h.ctx, "alice")
+	_, _, entriesErr := client.NewFeedClient().ReadEntries(h.ctx, 0, ledger.Position{})
+	snapshotErr := client.NewFeedClient().ReadSnapshot(h.ctx, 0, func(ledger.Position, io.Reader) error { return nil })
+	for name, err := range map[string]error{"statement": statementErr, "entries": entriesErr, "snapshot": snapshotErr} {
+		if err == nil || !strings.Contains(err.Error(), "the override that started generation 1") {
+			h.t.Errorf("the read of the %s ended with %v, expected a refusal that names the override", name, err)
+		}
+	}
+}
+
 // The hosts have the file that records the override, and the caller knows nothing of it.
 func TestDisksThatAnOverrideGaveUpAcknowledgeNoDeposit(t *testing.T) {
 	t.Parallel()
@@ -73,6 +88,8 @@ func TestDisksThatAnOverrideGaveUpAcknowledgeNoDeposit(t *testing.T) {
 	if status := testutil.Must(client.GetStatus(h.ctx)); status.Serving || !strings.Contains(status.Shards[0].WaitReason, givenUpReason) {
 		t.Errorf("the status of the shard is %+v, expected it to wait because of the override", status.Shards[0])
 	}
+
+	h.requireRefusedReads(client)
 
 	// The overridden disk is lost too, and the operator does what that reason says.
 	h.applyToBrokers(h.Kill)
@@ -109,6 +126,7 @@ func TestDisksThatAnOverrideGaveUpServeNoCallerThatKnowsIt(t *testing.T) {
 		if err := depositOnce(h.ctx, client); err == nil || !strings.Contains(err.Error(), givenUpReason) {
 			t.Errorf("a deposit with %s ended with %v, expected a refusal that names the override", name, err)
 		}
+		h.requireRefusedReads(client)
 	}
 	testutil.WaitUntil(t, 20*time.Second, "the payee's gateway has left the given-up disks", func() bool {
 		ctx, cancel := context.WithTimeout(h.ctx, 3*time.Second)

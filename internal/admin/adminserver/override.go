@@ -46,3 +46,16 @@ func (s *Server) excludeGivenUpLeaders(request *http.Request, claims *auth.Claim
 	}
 	return release, nil
 }
+
+// checkReplicaGeneration refuses a read of the broker's own replica of shard, if that is from before a known override.
+// The feed needs it because followers serve it too, without the router.
+func (s *Server) checkReplicaGeneration(request *http.Request, claims *auth.Claims, shard uint16) *protocol.Error {
+	minimum, failure := s.findMinGenerations(request, claims)
+	if minimum == nil {
+		return failure
+	}
+	if generation := s.options.Backend.GetReplicaGeneration(shard); generation < minimum.Get(shard) {
+		return protocol.Errorf(protocol.CodeUnavailable, "this broker has no replica of shard %d from after the override that started generation %d. Start the overridden broker", shard, minimum.Get(shard))
+	}
+	return nil
+}

@@ -248,6 +248,14 @@ func (s *Server) serveRoute(next route, request *http.Request) (any, *protocol.E
 	// The leader of each shard verifies the token again.
 	token, _ := httpjson.ReadBearerToken(request) // authorize has read it.
 	response, failure := next.handle(request.WithContext(router.WithAdminToken(request.Context(), token)), &log)
+	if isRead && failure == nil {
+		// Some reads bypass the router, and given-up disks may have elected their leader while one waited.
+		releaseAgain, refusal := s.excludeGivenUpLeaders(request, claims)
+		releaseAgain()
+		if refusal != nil {
+			response, failure = nil, refusal
+		}
+	}
 	return response, log.recordOutcome(failure)
 }
 
