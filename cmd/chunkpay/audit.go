@@ -88,7 +88,11 @@ func describeLosses(losses []ledger.Loss) (lines []string) {
 		group := byGeneration[generation]
 		first, span := slices.MinFunc(group, func(a, b ledger.Loss) int { return a.LostAfter.Compare(b.LostAfter) }), "of an unknown time"
 		if !first.LostAfter.IsZero() {
-			span = "after " + first.LostAfter.Format(time.RFC3339Nano) + " and before " + first.ResumedAt.Format(time.RFC3339)
+			span = "after " + first.LostAfter.Format(time.RFC3339Nano)
+		}
+		// A restore dates ResumedAt by its host's clock, which can be behind the ledger.
+		if !first.LostAfter.IsZero() && !first.ResumedAt.Before(first.LostAfter) {
+			span += " and before " + first.ResumedAt.Format(time.RFC3339)
 		}
 		lines = append(lines, fmt.Sprintf("A restore or an override started generation %d on %d shards. Writes %s may be lost.", generation, len(group), span))
 	}

@@ -226,7 +226,9 @@ func (h *AccountHistory) BuildStatement(now time.Time, dayCount int) *Statement 
 	statement.OmittedMovementCount += excessCount
 
 	for _, loss := range h.Losses {
-		gaps = append(gaps, Gap{Cause: CauseLostWrites, After: loss.LostAfter, Until: loss.ResumedAt})
+		// A restore dates ResumedAt by its host's clock, which can be behind the ledger.
+		until := slices.MaxFunc([]time.Time{loss.LostAfter, loss.ResumedAt}, time.Time.Compare)
+		gaps = append(gaps, Gap{Cause: CauseLostWrites, After: loss.LostAfter, Until: until})
 	}
 	statement.Gaps = slices.DeleteFunc(gaps, func(gap Gap) bool { return gap.Until.Before(since) })
 	slices.SortFunc(statement.Gaps, func(a, b Gap) int { return a.Until.Compare(b.Until) })
