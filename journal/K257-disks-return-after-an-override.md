@@ -27,6 +27,14 @@ The table names the restore under which it was written, and is ignored under ano
 
 **Cost.** Two bytes for each shard in a leadership packet, and one more table that release 0.4 refuses. An operator who loses the overridden disk too, and returns to the earlier ones, must delete the table and issue new tokens. The refusals say so.
 
+## Reads without the router
+
+A tester of the fix showed that such disks still answered `statement` without an acknowledged deposit, and fed the backup. Those reads go to the replica, not through the router.
+A broker with the new file now refuses every linearizable read of such a replica, and the feed compares the replica's generation with the file, the header and the token. The two tests with real processes below fail without that, and the tester's script passes.
+
+Where only the caller knows of the override, the router's check is repeated after a read, since the disks can elect their leader while it waits. That check has no test of its own, and misses a read that ends before the new leader's claim reaches the router.
+In that set-up, one run of the script also showed a gateway with the new file enabling peers for an account that had been frozen after the override. Its cause was not traced.
+
 ## What no fix can reach
 
 A caller with an earlier token or file is still served by hosts with the earlier file. Compare two runs in which the two brokers restart while the third is silent. In the first nobody has overridden, and the promise that a majority serves

@@ -9,3 +9,6 @@ could so include a shard that has a majority of intact disks, and lose its ackno
 A shard that has lost its majority causes no wait.
 
 **Test.** `TestOverrideIsRefusedDuringAnElection` kills the leader of real brokers, and sends 60 overrides within 0.9 s. Without the fix, about ten of them succeeded in each of three runs.
+
+**After a reboot.** A tester of the fix, which is a model, rebooted all brokers, and sent an override as the first request. It was accepted in 5 of 5 runs, since no `recovering` replica counted.
+Such a replica now counts if every replica is reachable, because their replies end its recovery. `TestOverrideWaitsForRebootedReplicasThatCanRecover` fails without that, and the tester's script passes.
