@@ -33,7 +33,9 @@ A tester of the fix showed that such disks still answered `statement` without an
 A broker with the new file now refuses every linearizable read of such a replica, and the feed compares the replica's generation with the file, the header and the token. The two tests with real processes below fail without that, and the tester's script passes.
 
 Where only the caller knows of the override, the router's check is repeated after a read, since the disks can elect their leader while it waits. That check has no test of its own, and misses a read that ends before the new leader's claim reaches the router.
-In that set-up, one run of the script also showed a gateway with the new file enabling peers for an account that had been frozen after the override. Its cause was not traced.
+
+The tester also showed that such disks undid a freeze at a gateway with the new file, whose lists of frozen accounts come from the tracker of any broker. The gateway now ignores a list of a generation below the recorded one.
+`TestDisksThatAnOverrideGaveUpUndoNoFreeze` fails without that, and the tester's script passes.
 
 ## What no fix can reach
 

@@ -103,6 +103,9 @@ func (a *accessPolicy) handleFrozenPage(message protocol.RawMessage) error {
 	if a.joinContinuations(&received); page.precedes(&previous) {
 		return nil
 	}
+	if shard := uint16(received.Number / wire.FrozenPagesPerShard); a.hub.GetMinGeneration != nil && page.position.IsBeforeGeneration(a.hub.GetMinGeneration(shard)) {
+		return nil
+	}
 	if len(received.Accounts) > 0 {
 		page.accounts = make(map[payword.AccountID]struct{}, len(received.Accounts))
 	}

@@ -39,6 +39,13 @@ func (l *link) isGivenUpLocked(shard uint16) bool {
 		slices.ContainsFunc(l.router.requiredGenerations, func(required *config.ShardGenerations) bool { return generation < required.Get(shard) })
 }
 
+// GetMinGeneration returns the generation of the last override of shard in the node's configuration, or 0.
+func (r *Router) GetMinGeneration(shard uint16) uint16 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.minGenerations.Get(shard)
+}
+
 // followMinGenerations applies the overrides of a changed configuration file.
 func (r *Router) followMinGenerations(generations config.ShardGenerations) {
 	r.mutex.Lock()
