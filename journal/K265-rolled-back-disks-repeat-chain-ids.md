@@ -38,6 +38,10 @@ The order of the two histories comes only from the clock. If the clocks return t
 The numbers also overlap after more than 1,024 chains a second between two shards, on average since their last pause, and for a chain that is opened before the leader's clock is confirmed. A shard below version 4 behaves as released.
 `TestChainOfDisksThatAreRolledBackWithTheirClocksIsLost` is expected to fail.
 
+A prototype added a random step of up to 12 days to each skip, and its test skipped at the restart without a pause too. It failed, and was discarded: the lost chain was still credited in 1 of 6 runs with the clocks set back,
+and now also in 4 of 6 with correct clocks. A restore refuses only the numbers beyond the archive's, and two restarts of the same disks at the same time cannot know which is the second, so no choice of numbers orders them.
+A restore that also announced the skipped ranges as lost would need no order. That takes a new settlement item and a list of ranges in each snapshot, and was not built, so a fix is not proved impossible.
+
 If the operator keeps the rolled-back disks with `backup --accept-data-loss`, no restore tells the shards which chains are lost. A tester once saw such a chain credited without escrow, and the audit report it. That is outside the fault model, as before, and was not changed.
 
 ## Tests

@@ -45,9 +45,10 @@ A second upgrade of such disks regained the version. But the first upgrade has e
 
 - The archive itself is below version 4, as between the upgrade of the backup and that of the brokers. Those brokers record nothing at the fork, and a released program cannot be changed.
   `TestStoppedBackupNoticesARollbackBeforeTheUpgrade` is expected to fail.
-- The restart leaves no pause, which in practice needs clocks that were set back with the disks. An entry that marks the first leader after a start of all replicas would close this. It needs a new operation in every election, and was not built.
-  A second look found no safe form of it. A broker cannot tell that all replicas have restarted. The rule "I have seen no other leader" misses a handover before the first entry, and "I lead for the first time" ends a segment
-  in ordinary failovers and in the first balancing of every cluster. Neither was run, and that is no proof that a fix is impossible.
+- The restart leaves no pause, which in practice needs clocks that were set back with the disks. A broker cannot tell that all replicas have restarted, so a prototype marked the first entry of every elected leader with `skip_chain_numbers`,
+  and ended a segment there. With that mark added by the test's fixture, the backup noticed the rollback, and the tests of the history, the pipeline and the broker passed. So this attempt did not fail, and a fix is probably possible.
+  It was discarded all the same: it adds a history file and a jump of the chain numbers to every failover, and decodes each entry twice, and there was no time to run it with real processes or under faults.
+  That risk to ordinary failovers outweighs a rollback of all disks and clocks, which is outside the fault model. A leader's first entry after a handover also had no mark.
   `TestStoppedBackupNoticesARollbackWithoutAPause` is expected to fail.
 
 ## Tests

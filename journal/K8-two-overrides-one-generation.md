@@ -39,6 +39,13 @@ The cost is 8 bytes in a snapshot for each pair of shards and generation, and ch
 The two ranges overlap if the second clock is behind the first override's last chain, or if the first override opened more than 1,024 chains a second between one pair of shards, on average until the second. With 16 shards that is 262,000 a second in all.
 A shard below version 4 behaves as released. `TestChainOfAnUnknownOverrideIsLostAfterAClockStep` is expected to fail.
 
+A prototype added a random step of up to 12 days to the time of the first number, so that equal clocks choose different numbers. It failed, and was discarded. The lost chain was credited in 5 of 6 runs after a clock step,
+and `TestChainOfAnUnknownOverrideIsLost`, which passes without it, failed in all 6. A seventh run did not end, which was not traced.
+
+No other choice of the first number can work either. A shard refuses only the numbers below it, so the second override must choose a higher one than the first. Take two overrides of one disk, with one file, at one reading of the clock,
+and swap their order. Each sees the same in both runs, so each chooses the same, and in one run the second is not the higher. That proof covers only fixes that rely on the order. One that announces a random range of valid numbers,
+and delays every redemption until the announcement, is not excluded. It was not built.
+
 Gateways follow the second override's settings ([K192](K192-stale-settings-within-a-generation.md)), and the backup refuses it as a rollback ([K77](K77-backup-follows-a-rollback.md)) once it has archived the first.
 
 ## Tests
