@@ -26,4 +26,4 @@ The last one is the fix, because the others took deposits twice in histories tha
 
 **Tests.** `TestRefundedAllowanceReturnsToTheEarningsThatAChargebackTookForIt` and `TestRefundReturnsToTheOtherClassAsFarAsThatHasPaid` fail without the fix, and the tester's scripts for both directions pass.
 `TestRefundsOfBothClassesReturnToTheEarningsThatAChargebackTook` and `TestRefundBesideAnOpenChainReturnsToTheEarningsThatAChargebackTook` are expected to fail.
-`TestSeededRestoresKeepEachRangeAndTakeEachDepositOnce` still sends no correction of allowance after a chargeback and a refund.
+`TestSeededRestoresKeepEachRangeAndTakeEachDepositOnce` omits its last correction only for those payers.

@@ -428,3 +428,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K281: Refunded allowance does not return to the cash that a chargeback took for it](K281-refund-after-a-chargeback-changes-class.md)
 - [K283: audio that was bought ahead was evicted unread from a small cache](K283-prefetched-audio-is-evicted.md)
 - [K282: a restore on a host with a wrong clock misdated its loss](K282-restore-with-a-wrong-clock.md)
+- [K284: After a restore, a chargeback exceeded its pending amount or charged refunded allowance](K284-chargebacks-after-a-restore.md)

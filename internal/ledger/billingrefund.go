@@ -24,7 +24,7 @@ func (u refundableUses) cancelUnpaidUse(record *billingRecord) (canceled int64) 
 }
 
 // locateRefundedUse returns the number of records since the first of amount tokens, which count as used before the last recordCount records.
-// They are earlier as far as a level has not counted them, and later if a chargeback has charged them to other deposits.
+// They are earlier as far as a level has not counted them.
 func (h *loadedHistory) locateRefundedUse(recordCount int, amount int64) int {
 	var uses refundableUses
 	for index := range h.records {
@@ -33,7 +33,7 @@ func (h *loadedHistory) locateRefundedUse(recordCount int, amount int64) int {
 	}
 	uses = append(uses, refundableUse{amount: h.use})
 	index := max(0, len(h.records)-recordCount)
-	for ; index > 0 && h.records[index-1].isChargedBack == 0; index-- {
+	for ; index > 0; index-- {
 		if amount -= uses[index].amount; amount <= 0 {
 			break
 		}

@@ -173,3 +173,76 @@ func TestCorrectionThatHasEndedKeepsItsShortfallAfterARestore(t *testing.T) {
 	a.expectReclaim(correction, -60, op.Reclaim{Shortfall: 40})
 	a.expectReclaim(&op.Adjust{Account: a.account, Reference: a.makeReference(), Class: payword.Cash, Amount: -40}, -40, op.Reclaim{})
 }
+
+// The top-up has not counted the chain, which the correction awaited, so the tokens precede its record.
+func TestRefundOfARestoreFindsItsUseBeforeATopUpThatWasChargedBack(t *testing.T) {
+	a := newRestoredAccount(t)
+	a.sendCommand(billingStep{"deposit", payword.Allowance, 40})
+	a.openOnShard(1, 10)
+	a.sendCommand(billingStep{"adjust", payword.Allowance, -80})
+	a.sendCommand(billingStep{"deposit", payword.Allowance, 100})
+	a.sendCommand(billingStep{"chargeback", payword.Allowance, 3})
+	a.settleBeforeRestore(0, 2)
+	a.restoreShards(nil)
+	a.credited += a.applyOperation(&op.Adjust{Account: a.account, Reference: a.makeReference(), Class: payword.Allowance, Amount: -100}).Amount
+	a.chargeBackAllDeposits()
+}
+
+func TestSecondRefundOfARestoreRaisesNoChargebackAboveItsPendingAmount(t *testing.T) {
+	const class = payword.Cash
+	a := newRestoredAccount(t)
+	a.sendCommand(billingStep{"earn", class, 80})
+	a.sendCommand(billingStep{"adjust", class, -30})
+	a.openOnShard(0, 5)
+	a.sendCommand(billingStep{"deposit", class, 20})
+	a.openOnShard(1, 40)
+	a.sendCommand(billingStep{"chargeback", class, 3})
+	a.settleBeforeRestore(1, 1)
+	a.sendCommand(billingStep{"adjust", class, -10})
+	a.sendCommand(billingStep{"deposit", class, 40})
+	a.openOnShard(1, 30)
+	a.sendCommand(billingStep{"deposit", class, 50})
+	a.sendCommand(billingStep{"adjust", class, -30})
+	a.sendCommand(billingStep{"chargeback", class, 9})
+	a.openOnShard(0, 10)
+	a.sendCommand(billingStep{"deposit", class, 90})
+	a.sendCommand(billingStep{"deposit", class, 50})
+	a.openOnShard(0, 30)
+	a.settleBeforeRestore(1, 2)
+	a.reconciler.Reconcile()
+	for _, chain := range a.chains {
+		a.redeemChain(chain.terms, 0, true)
+		a.drainOutboxes()
+	}
+	a.chargeBackAllDeposits()
+}
+
+func TestChargebacksChargeNoRefundedTokensThatSpanSeveralLevels(t *testing.T) {
+	const class = payword.Allowance
+	a := newRestoredAccount(t)
+	a.sendCommand(billingStep{"deposit", class, 80})
+	a.openOnShard(0, 40)
+	a.settleBeforeRestore(0, 1)
+	a.openOnShard(1, 15)
+	a.sendCommand(billingStep{"deposit", class, 110})
+	a.openOnShard(0, 40)
+	a.sendCommand(billingStep{"lower", class, 30})
+	a.sendCommand(billingStep{"deposit", class, 100})
+	a.openOnShard(1, 35)
+	a.settleBeforeRestore(1, 1)
+	a.sendCommand(billingStep{"deposit", class, 20})
+	a.sendCommand(billingStep{"deposit", class, 80})
+	a.settleBeforeRestore(1, 1)
+	a.sendCommand(billingStep{"deposit", class, 40})
+	a.settleBeforeRestore(0, 2)
+	a.restoreShards(nil)
+	a.applyOperation(&op.Adjust{Account: a.account, Reference: a.makeReference(), Class: class, Amount: -200})
+	for _, command := range a.listChargebacks() {
+		a.applyOperation(&op.ChargeBack{Account: a.account, Reference: a.references[int(command.amount)]})
+	}
+	var violation error
+	if debt := a.getBalance(a.account).Debt; debt > 80 {
+		violation = fmt.Errorf("the debt is %d, expected the 80 of the tokens that were paid", debt)
+	}
+	testutil.ExpectBug(t, "K284", violation)
+}
