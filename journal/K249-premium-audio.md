@@ -14,10 +14,10 @@ dash.js also leaves an audio AdaptationSet that is all premium. video.js plays o
 - The adapters do not change the language. A player that selects one without a free rendition, as a default may make it, gets status 403.
 - Premium audio with the bit rate and the codec of a free Representation is not locked, because a premium language would otherwise lock the free ones.
 - If the default of every HLS audio group is premium, no variant is locked, and hls.js and video.js play nothing without premium.
-- video.js cannot switch between audio groups whose renditions have different names, as Shaka Packager gives them without `hls_name`. It stalls when a purchase unlocks the other group. Before the fix, such a title did not start without premium. This case has no test.
+- video.js cannot switch between audio groups whose renditions have different names, as Shaka Packager gives them without `hls_name`. It stalls when a purchase unlocks the other group. Before the fix, such a title did not start without premium.
 - video.js has no way to change the audio Representation during playback, so it keeps its first choice after a purchase and after the entitlement's end.
 
-**Tests.** `web/test/premium-layouts.test.js` and `web/test/renditions.test.js`, each with an expected failure.
+**Tests.** `web/test/premium-layouts.test.js` and `web/test/renditions.test.js`, with an expected failure for each remaining case.
 
 The test "dash.js selects premium audio only with an entitlement" timed out on a quiet host. The limit had been lifted, but dash.js takes no sample of the throughput from a response with one progress event and no `Timing-Allow-Origin`, and the test's segments had 8 kB.
 They now have 40 kB and cross a link of 1.5 Mbit/s. The assertions are unchanged, and a reviewer (a model) judged the test as strict.

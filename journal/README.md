@@ -402,6 +402,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K271: Shaka played nothing without premium if the premium rendition was HDR](K271-premium-hdr-in-shaka.md)
 - [K272: dash.js before 5.3 stopped after a purchase of premium in single files](K272-premium-index-in-dash-5-2.md)
 - [K280: an entitlement that had ended stopped dash.js and Shaka on a device whose clock is slow](K280-ended-entitlement-with-a-slow-clock.md)
+- [K285: Shaka's next title had no premium lock after `resetConfiguration`](K285-shaka-reset-configuration.md)
 - [K250: no alert fired when no gateway reached the ledger](K250-gateways-cut-off-without-alert.md)
 - [K251: After a top-up that counted open chains, a chargeback took too much](K251-top-up-counts-open-chains.md)
 - [K253: Many expiring deposits of one account stalled its shard](K253-many-expiring-deposits.md)

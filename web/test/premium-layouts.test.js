@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { cp, mkdtemp, readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { findSkipReason, launchBrowser } from "./browser.js";
 import { makeOnce, runProgram } from "./cluster.js";
 import { FORMATS, Site } from "./site/site.js";
@@ -321,6 +322,48 @@ describe("a premium layout", { skip: findSkipReason("chrome"), concurrency: 6 },
   test("expected failure, K249: video.js keeps the premium audio of an MPD after the entitlement has ended", async (t) => {
     const config = { title: "audio-in-one-set", player: "videojs", format: "dash" };
     const viewer = await openEntitledViewer(t, config, /chunk-stream2/);
+    assertNoRefusal(viewer);
     await viewer.waitUntil("it is refused", () => viewer.cdn.requests.some(({ status }) => status === 403));
+  });
+
+  test("expected failure, K249: video.js loads no audio of an unlocked group whose NAME differs", async (t) => {
+    const playlist = formatAudioPlaylist().replace('NAME="en"', 'NAME="premium"');
+    await publishLayout(site.cluster, "names", {
+      command: AUDIO_COMMAND,
+      sets: ["v", "a"],
+      playlist,
+      premiumIndexes: [2],
+    });
+    const viewer = await openViewer(t, { title: "names", player: "videojs" }, /chunk-stream2/);
+    await viewer.waitForPosition(0.1);
+    await site.cluster.run("deposit", viewer.account, 1_000_000);
+    await viewer.page.evaluate(async () => {
+      await window.chunkpay.spend("quality", 500_000);
+      // A fast link has the same effect.
+      for (const one of window.player.tech(true).vhs.representations())
+        one.enabled(one.playlist.attributes.AUDIO === "a2");
+    });
+    const hasSwitched = () => window.player.tech(true).vhs.playlists.media().attributes.AUDIO === "a2";
+    await viewer.waitUntil("it has switched", () => viewer.page.evaluate(hasSwitched));
+    await sleep(3000);
+    assert.deepEqual(
+      viewer.cdn.requests.filter(({ path }) => /media_2|stream2/.test(path)),
+      [],
+    );
+  });
+
+  test("Shaka locks the next title after resetConfiguration", async (t) => {
+    await publishTitle(site.cluster, "next", { form: "ladder", flags: ["--premium", "media_2.m3u8"] });
+    const { shakaConfig } = configureEstimate(20e6);
+    const viewer = await openViewer(t, { title: "premium-0", player: "shaka", shakaConfig }, /next.chunk-stream2/);
+    await viewer.waitForPosition(0.1);
+    await viewer.page.evaluate(async (config) => {
+      await window.player.unload();
+      window.player.resetConfiguration();
+      window.player.configure(config);
+    }, shakaConfig);
+    viewer.run("loadNext", { title: "next", url: `${viewer.cdn.url}/next/master.m3u8` });
+    await waitForRequest(viewer, /next.chunk-stream[012]/);
+    assert.match(viewer.cdn.requests.find(({ path }) => /next.chunk-stream[012]/.test(path)).path, /stream[01]/);
   });
 });

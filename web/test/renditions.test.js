@@ -4,6 +4,7 @@ import { test } from "node:test";
 import { importSource } from "./source.js";
 
 const { readHlsLadder } = await importSource("renditions.ts");
+const { Ladder } = await importSource("ladder.ts");
 
 const formatVariant = (uri, bandwidth, attributes = "") =>
   `#EXT-X-STREAM-INF:BANDWIDTH=${bandwidth}${attributes}\n${uri}\n`;
@@ -69,4 +70,19 @@ test("expected failure, K249: a premium default in every audio group is not avoi
 test("expected failure, K248: a free variant with the bit rate and the codec of a premium one is locked", () => {
   const variants = ["free.m3u8", "premium.m3u8"].map((uri) => formatVariant(uri, 900, ',CODECS="avc1.64001f"'));
   assert.equal(readLadder(...variants).isPremium("video", 900, "avc1.64001f"), true);
+});
+
+test("expected failure, K249: premium audio with the bit rate and the codec of a free Representation is not locked", () => {
+  const audio = [false, true].map((isPremium) => ({
+    type: "audio",
+    bitsPerSecond: 128,
+    codecs: "mp4a.40.2",
+    isPremium,
+  }));
+  assert.equal(new Ladder("dash", audio, { video: Infinity, audio: 128 }).isPremium("audio", 128, "mp4a.40.2"), false);
+});
+
+test("expected failure, K249: the only audio, which is premium, locks no variant", () => {
+  const ladder = readLadder(formatAudio("low", "premium.m3u8"), AUDIO_VARIANTS[0]);
+  assert.deepEqual([ladder.hasPremium, ladder.hasOnlyPremiumAudio(["low"])], [false, false]);
 });

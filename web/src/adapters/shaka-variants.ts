@@ -13,24 +13,31 @@ export function lockVariants(
   getLadder: () => Ladder,
 ): (lockedLadder: Ladder | undefined) => void {
   let locked: Ladder | undefined;
-  const { abrFactory, adaptationSetCriteriaFactory } = player.getConfiguration();
-  player.configure({
+  const ownFactories = new WeakSet();
+  // The page may have replaced or reset the configuration since the previous title.
+  const wrapFactories = () => {
+    const { abrFactory, adaptationSetCriteriaFactory } = player.getConfiguration();
     // The criteria choose one codec and one channel count, among whose variants the manager then adapts.
-    adaptationSetCriteriaFactory() {
+    const createCriteria = () => {
       const criteria = adaptationSetCriteriaFactory();
       const create = criteria.create.bind(criteria);
       criteria.create = (variants) =>
         create(locked ? removeLocked(variants, locked) : removeSuperseded(variants, getLadder()));
       return criteria;
-    },
+    };
     // With `allowAudioFallback`, the manager also gets variants that the criteria have not seen.
-    abrFactory() {
+    const createManager = () => {
       const manager = abrFactory();
       const setVariants = manager.setVariants.bind(manager);
       manager.setVariants = (variants, ...rest) => setVariants(removeLocked(variants, locked), ...rest);
       return manager;
-    },
-  });
+    };
+    ownFactories.add(createCriteria).add(createManager);
+    if (!ownFactories.has(adaptationSetCriteriaFactory))
+      player.configure({ adaptationSetCriteriaFactory: createCriteria });
+    if (!ownFactories.has(abrFactory)) player.configure({ abrFactory: createManager });
+  };
+  wrapFactories();
   player.addEventListener("manifestparsed", () => {
     const ladder = getLadder();
     if (!ladder.hasPremiumCodec) return;
@@ -44,6 +51,7 @@ export function lockVariants(
   });
   return (lockedLadder) => {
     locked = lockedLadder;
+    wrapFactories();
     // Any change of the configuration makes Shaka apply the criteria again.
     if (player.getVariantTracks().length > 0) player.configure({});
   };
