@@ -35,7 +35,7 @@ a chain's ID names only shards and a sequence, and the one entry that links it t
 | Log size in `BenchmarkApply` | 64.3 bytes for each operation in place of 56.3, with batches of 1,024. The host was too busy to compare times |
 | `TestStoredLogsReplayToTheSameStateAndUpgrade` | Fails, because the attempt changed the encoding of the existing operation |
 
-The last failure is not inherent. A release would need a second kind of redemption that leaders write only at version 4, and that was not built: it changes the path of every payment, with no time left to test a rolling upgrade.
+The last failure is not inherent. A release would need a second kind of redemption that leaders write only at version 4, and that was not built: it changes the path of every payment and the rolling upgrade, and leaves the override and a lost deposit as they are.
 So a fix for a restore in which the payer's credit survives is possible, and is missing.
 
 The writes are gone from every disk and from the archive, which is outside the fault model. The two scripts that expect no such credit still fail, and `TestRestoreLeavesNoCreditWithoutAPayer` is marked as an expected failure.

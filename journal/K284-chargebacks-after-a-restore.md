@@ -11,4 +11,7 @@ The search now continues. `TestRefundOfARestoreFindsItsUseBeforeATopUpThatWasCha
 **Measured.** Of the 20,000 histories of K281's comparison, 10 more pass, and none that passed before fails.
 
 **What remains.** `TestSeededRestoresKeepEachRangeAndTakeEachDepositOnce` was run with 500 seeds of 100 histories, and seed 312 fails. Two refunded chains of allowance were open across top-ups and a lowering, and the
-chargebacks after the restore charge 30 of their tokens. Its cause was not found, and no fix was tried for lack of time. `TestChargebacksChargeNoRefundedTokensThatSpanSeveralLevels` is expected to fail.
+chargebacks after the restore charge 30 of their tokens. The earlier chain had settled last, so it was refunded first, and both refunds claimed the use of the later chain. `TestChargebacksChargeNoRefundedTokensThatSpanSeveralLevels` is expected to fail.
+
+**Attempt.** Refunding the chain with the higher sequence first passed that test and 320 seeds, and broke none of the 20,000 histories. It was discarded, because those tests lose the redemptions of one shard only.
+Sequences to different shards are unrelated, so there it would replace the order of settlement with an arbitrary one. A fix needs the order in which the chains were opened, which the state does not record across shards.

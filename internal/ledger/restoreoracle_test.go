@@ -105,6 +105,17 @@ func TestSeededRestoresRefundToTheDepositsAndEarningsOfTheOracle(t *testing.T) {
 	}
 }
 
+// Seed 440 needs the order of the refunds, and seed 10643 the maximum of updateUsedEarnings.
+func TestRestoreRefundsChainsInTheReverseOrderOfTheirUse(t *testing.T) {
+	for _, seed := range []uint64{440, 10643} {
+		a, random := newRestoredAccount(t), rand.New(rand.NewPCG(seed, 0))
+		a.sendRandomCommands(random, payword.Promo, []string{"deposit", "earn"})
+		a.restoreShards(random)
+		a.checkResults("restore")
+		a.probeDeposits()
+	}
+}
+
 // What was taken before the restore stays taken, so the oracle does not apply.
 func TestSeededRestoresKeepEachRangeAndTakeEachDepositOnce(t *testing.T) {
 	t.Parallel()
