@@ -47,7 +47,7 @@ A second upgrade of such disks regained the version. But the first upgrade has e
   `TestStoppedBackupNoticesARollbackBeforeTheUpgrade` is expected to fail.
 - The restart leaves no pause, which in practice needs clocks that were set back with the disks. A broker cannot tell that all replicas have restarted, so a prototype marked the first entry of every elected leader with `skip_chain_numbers`,
   and ended a segment there. With that mark added by the test's fixture, the backup noticed the rollback, and the tests of the history, the pipeline and the broker passed. So this attempt did not fail, and a fix is probably possible.
-  It was discarded all the same: it adds a history file and a jump of the chain numbers to every failover, and decodes each entry twice, and there was no time to run it with real processes or under faults.
+  It was discarded all the same: it adds a history file and a jump of the chain numbers to every failover, and decodes each entry twice, and it was never run with real processes or under faults.
   That risk to ordinary failovers outweighs a rollback of all disks and clocks, which is outside the fault model. A leader's first entry after a handover also had no mark.
   `TestStoppedBackupNoticesARollbackWithoutAPause` is expected to fail.
 
