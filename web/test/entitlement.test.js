@@ -115,22 +115,27 @@ describe("a page's entitlement", { skip: findSkipReason("chrome"), concurrency: 
     });
   }
 
+  /** Returns a viewer that has come back after the end of its entitlement, with a clock that is 2 hours slow. */
+  async function revisitWithSlowClock(t, player, preparePage) {
+    const viewer = await (await createViewer(t, { player })).open(browser);
+    const expiresAtMs = await viewer.waitUntil("it has stored an entitlement", async () => {
+      await viewer.waitForPosition(0.1);
+      return viewer.page.evaluate(async () => (await window.chunkpay.spend("quality", 5000)).entitlement?.expiresAtMs);
+    });
+    await viewer.page.goto("about:blank");
+    await viewer.waitUntil("premium has ended", () => Date.now() > expiresAtMs + 1000);
+    await viewer.page.evaluateOnNewDocument(shiftClock, -2 * HOUR_MS);
+    // The playlist follows the read of the storage, as it does behind a real network.
+    viewer.cdn.latencyMs = 300;
+    [viewer.cdn.requests.length, viewer.state.currentTime] = [0, 0];
+    if (preparePage) await viewer.page.evaluateOnNewDocument(preparePage);
+    await viewer.page.goto(viewer.pageUrl);
+    return viewer;
+  }
+
   for (const player of ["dash", "shaka"]) {
     test(`is not used by player ${player} after its end, at a later visit with a clock that is 2 hours slow`, async (t) => {
-      const viewer = await (await createViewer(t, { player })).open(browser);
-      const expiresAtMs = await viewer.waitUntil("it has stored an entitlement", async () => {
-        await viewer.waitForPosition(0.1);
-        return viewer.page.evaluate(
-          async () => (await window.chunkpay.spend("quality", 5000)).entitlement?.expiresAtMs,
-        );
-      });
-      await viewer.page.goto("about:blank");
-      await viewer.waitUntil("premium has ended", () => Date.now() > expiresAtMs + 1000);
-      await viewer.page.evaluateOnNewDocument(shiftClock, -2 * HOUR_MS);
-      // The playlist follows the read of the storage, as it does behind a real network.
-      viewer.cdn.latencyMs = 300;
-      [viewer.cdn.requests.length, viewer.state.currentTime] = [0, 0];
-      await viewer.page.goto(viewer.pageUrl);
+      const viewer = await revisitWithSlowClock(t, player);
       await viewer.waitUntil("it requests video", () =>
         viewer.cdn.requests.some(({ path }) => /chunk-stream[012]/.test(path)),
       );
@@ -141,6 +146,16 @@ describe("a page's entitlement", { skip: findSkipReason("chrome"), concurrency: 
       await viewer.waitForPosition(1);
     });
   }
+
+  test("expected failure, K280: is used after its end, if the clock is slow and no gateway answers", async (t) => {
+    const viewer = await revisitWithSlowClock(t, "dash", () => {
+      const { fetch } = window;
+      window.fetch = (input, init) =>
+        init?.method === "HEAD" ? Promise.reject(new TypeError("unreachable")) : fetch(input, init);
+      WebSocket.prototype.send = () => undefined;
+    });
+    await viewer.waitUntil("it requests a premium segment", () => viewer.cdn.requests.some(isPremiumSegment));
+  });
 
   for (const [name, title, refusedPattern] of [
     ["the playlist of a free rendition", "premium", /media_0/],
