@@ -72,7 +72,7 @@ It is now ignored for only 30 s. Of four runs with that, one had a relapse. A lo
 A capture of a later restart showed the cause of those relapses. The sockets of the killed processes outlived them with their user timeout of 10 minutes. About 1,150 of their FINs got no answer, probably because the viewers' NAT had forgotten the connection.
 All had started together, so the kernel repeated them in one burst every 16 s. Each burst was 0.4 s of the budget, and it repeatedly cut the admitted share to a few percent.
 The event loop now sets `SO_LINGER` to 0 while it holds a socket, so a crash sends one reset. That costs two system calls for each connection, and a viewer whose reset is lost notices only at its next frame.
-In one run each, the first viewers logged in after 30 s instead of 65 s, and 6,800 after 245 s instead of 290 s. With the fix, the count rose steadily, and reached 99% after 350 s. Behind a queue of 0.1 s, however, it [cost about 40 s or more](K174-overload-latency-goals.md). `TestKilledGatewayResetsItsConnections` fails without it.
+In one run each, the first viewers logged in after 30 s instead of 65 s, and 6,800 after 245 s instead of 290 s. With the fix, the count rose steadily, and reached 99% after 350 s. `TestKilledGatewayResetsItsConnections` fails without it.
 
 ## The gateway's own copies
 
@@ -96,9 +96,13 @@ Why the testers' script had taken only 100 to 110 s was not traced. The cost is 
 
 ## What remains
 
-With the final rule, `TestCongestionEnds` passed directly with all four queues, and behind HAProxy and nginx with 20 s. With that queue, 95% were served after 109 to 112 s.
-Each case ran once, not three times, and the queue of 10 s was not run again behind the proxies. The restart behind a queue of 2 s also ran once, so its steady rise is not firm.
-A join wave can still fill the queue. It then took 136 s, but 183 s if the queue filled at the wave's very end. `TestJoinWaveRecoversFromAQueueThatFillsAtItsEnd` shows that, and is expected to fail. No fix was tried for it.
+With queues of 10 and 20 s, directly and behind each proxy, all 19 valid runs ended unaided with nothing pending, and 17 met their goals. [The documentation](../docs/overload.md#tests) has the times.
+The other two ran while the host had a load above 300. In one of them the network stayed full until about 190 s after the fault, which was not traced.
+The restart behind a queue of 2 s rose steadily in four direct runs. Behind each proxy it ended too, but its count fell once, so those two runs failed.
+
+A join wave can still fill the queue, also before the test's cut. 95% are then connected after 127 to 161 s. About a minute later, opens rise by a third, probably as the pauses of pairing end. The audience has grown by a sixth, so that fills the budget again, and joiners are throttled once more.
+`TestJoinWaveRecoversFromAQueueThatFillsAtItsEnd` observes 230 s, and so measured anything from 145 to 218 s, depending on when that began. Observed for 480 s, the p99 settled after 311 to 350 s. `TestJoinWaveRecoversFromAFullQueue` ends before that phase.
+The first test keeps its goal of 150 s as an expected failure. Its wider limit of 210 s had come from one run, and now applies to the connections alone. No fix was tried for this remainder.
 
 ## Tests
 

@@ -6,17 +6,30 @@ After a total cut, a connection resumes only at TCP's next retransmission, which
 
 In a burst of 20,000 leavers, first commitments wait for seconds. The generator lagged by 3 s in the first runs, but by at most 0.3 s in later ones with a p99 of 7.5 and 33 s, so the wait is the service's. Behind nginx, joins that exceed the gateways' CPU delay redemptions, since nginx cannot hold joiners back.
 
-Two scenarios have become slower, and now miss their goals in some runs. An expected failure must show in every run, so they have none, and fail when they miss.
+## The restart behind a queue of 0.1 s
 
-| Scenario | Before the login followed the upgrade | With it | With it, and with resets after a crash |
-| --- | --- | --- | --- |
-| 540 joins a second, side by side | 89 admitted; p99 of 422 ms | | 81 admitted; 496 ms. Other runs had 565 and 688 ms |
-| Restart behind a queue of 0.1 s: connected after 200 s | 6,496 | 6,123 | 5,407, and about 5,500 |
-| The same: time until 99% are connected | 310 s | 350 s | Over 390 s |
+It has become slower, and now misses its goal in some runs. Each figure is the time until 99% were connected, in one direct run.
 
-Each figure is one run, and the builds differ in other fixes too. The likely cause for the joins is the second round trip of [K33](K33-token-in-the-subprotocol.md). Why the [resets](K17-long-packet-queue.md) slow that restart was not traced.
-They stay, because the restart behind a queue of 2 s had needed 450 s without them, and needed 350 s with them.
+| Build | Seconds | Load of the host |
+| --- | --- | --- |
+| 0.4.0 | 280, 310, 310 | 50 to 130 |
+| 0.5.0, beside those | 380, and twice over 390 | The same |
+| Without the throttling from a queue of 50 ms | 280, 290 | Up to 460 |
+| With it, but the share doubles until half of the rate at which the queue began | 340, and twice over 390 | The same |
+| Without the resets after a crash | Twice over 390, with a far slower rise | The same |
 
-**Open.** The scenarios keep their original limits as expected failures, and enforce wider ones. [The documentation](../docs/overload.md#tests) has the figures.
+So the cause is the throttling of [K17](K17-long-packet-queue.md), and not the resets, which had been suspected. A capture showed that the share falls to a few percent at each short queue, and then needs 15 to 30 s to grow, during which part of the budget is unused.
+The faster growth gained nothing, and was dropped. The throttling stays, because without it a join wave fills a long queue, and a gateway cannot tell beforehand how long the queue is.
+Three of the four runs of the last two builds that missed the goal also ended with 2 to 18 redemptions pending, while the host was at its busiest. That was not traced, and no run of an unchanged build had any.
 
-**Test.** `TestConnectionsOutlastATotalCut`, the large cases of `TestFirstCommitmentsPassABurstOfRedemptions`, and the nginx case of `TestJoinsBeyondTheGatewaysCPU`.
+## Joins beyond the gateways' CPU
+
+In three rounds side by side, 0.4.0 admitted 125 joins a second on average, and 0.5.0 admitted 101, with a p99 above 500 ms in two runs. 0.4.0 had missed that goal in one of three runs when it was released.
+The likely cause is the processor time for the second round trip of [K33](K33-token-in-the-subprotocol.md). Twice as many leases admitted 98, so their number is not the limit, and it is unchanged.
+
+## What remains
+
+The scenarios keep their original limits as expected failures, and enforce wider ones. Where only some runs miss a goal, a run that meets it passes too.
+Those enforce a p99 of 2 s for the joins and for the smaller burst short of CPU, and a steady rise to 95% for the restart. [The documentation](../docs/overload.md#tests) has the figures, and names the runs that still failed.
+
+**Test.** `TestConnectionsOutlastATotalCut`, `TestFirstCommitmentsPassABurstOfRedemptions`, `TestJoinsBeyondTheGatewaysCPU`, and the short queue of `TestAudienceReturnsAfterEveryGatewayIsKilled`.
