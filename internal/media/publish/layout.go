@@ -172,14 +172,18 @@ func (l *Layout) mergeEntries() (labels []premiumLabel) {
 		closest := slices.MaxFunc(l.tracks, func(a, b *trackLayout) int { return cmp.Compare(sharedCounts[a], sharedCounts[b]) })
 		if 2*sharedCounts[closest] > spanCount || len(track.spans) == 0 {
 			twins[track] = slices.DeleteFunc(slices.Clone(l.tracks), func(other *trackLayout) bool { return sharedCounts[other] < sharedCounts[closest] })
-			closest.premium = closest.premium || track.premium
+			// A part that several renditions have in common says nothing about the rest of any.
+			isCommonPart := len(twins[track]) > 1 && sharedCounts[closest] < len(closest.spans)
+			closest.premium = closest.premium || track.premium && !isCommonPart
 		}
 	}
 	l.tracks = slices.DeleteFunc(l.tracks, func(track *trackLayout) bool {
 		hasFreeTwin := slices.ContainsFunc(twins[track], func(twin *trackLayout) bool { return !twin.premium })
 		if len(twins[track]) > 0 && (track.premium || !hasFreeTwin) {
-			if track.premium = true; len(track.spans) == 0 {
-				labels = append(labels, premiumLabel{track.name, twins[track][0]})
+			// A label restricts the first file of its twin.
+			twinIndex := slices.IndexFunc(twins[track], func(twin *trackLayout) bool { return twin.premium })
+			if track.premium = true; len(track.spans) == 0 && twinIndex >= 0 {
+				labels = append(labels, premiumLabel{track.name, twins[track][twinIndex]})
 			}
 		}
 		return len(track.spans) == 0

@@ -106,18 +106,22 @@ func TestPartsOfAPremiumRenditionArePremium(t *testing.T) {
 	}
 }
 
+func listSharedIntroFiles(variants []any) map[string]string {
+	return map[string]string{
+		"master.m3u8": fmt.Sprintf("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\n%s.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=1\n%s.m3u8\n", variants...),
+		"sd.m3u8":     formatMedia("#EXTINF:2,", "intro", "#EXTINF:2,", "sd"),
+		"hd.m3u8":     formatMedia("#EXTINF:2,", "intro", "#EXTINF:2,", "hd"),
+		"a.mpd": `<MPD><Period duration="PT2S"><AdaptationSet><Representation id="intro"><BaseURL>intro</BaseURL></Representation></AdaptationSet></Period>
+				<Period duration="PT2S"><AdaptationSet><Representation id="sd"><BaseURL>sd</BaseURL></Representation>
+				<Representation id="hd"><BaseURL>hd</BaseURL></Representation></AdaptationSet></Period></MPD>`,
+		"intro": "a", "sd": "b", "hd": "c",
+	}
+}
+
 func TestPeriodThatAFreeRenditionAlsoListsIsFree(t *testing.T) {
 	for _, variants := range [][]any{{"hd", "sd"}, {"sd", "hd"}} {
 		for _, premium := range []string{"hd.m3u8", "a.mpd#hd"} {
-			title := signTitle(t, map[string]string{
-				"master.m3u8": fmt.Sprintf("#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\n%s.m3u8\n#EXT-X-STREAM-INF:BANDWIDTH=1\n%s.m3u8\n", variants...),
-				"sd.m3u8":     formatMedia("#EXTINF:2,", "intro", "#EXTINF:2,", "sd"),
-				"hd.m3u8":     formatMedia("#EXTINF:2,", "intro", "#EXTINF:2,", "hd"),
-				"a.mpd": `<MPD><Period duration="PT2S"><AdaptationSet><Representation id="intro"><BaseURL>intro</BaseURL></Representation></AdaptationSet></Period>
-					<Period duration="PT2S"><AdaptationSet><Representation id="sd"><BaseURL>sd</BaseURL></Representation>
-					<Representation id="hd"><BaseURL>hd</BaseURL></Representation></AdaptationSet></Period></MPD>`,
-				"intro": "a", "sd": "b", "hd": "c",
-			}, publish.Options{Premium: []string{premium}})
+			title := signTitle(t, listSharedIntroFiles(variants), publish.Options{Premium: []string{premium}})
 			var premiumNames []string
 			for _, track := range title.Tracks() {
 				if track.Premium {
@@ -130,6 +134,15 @@ func TestPeriodThatAFreeRenditionAlsoListsIsFree(t *testing.T) {
 			for _, path := range []string{"intro", "sd", "hd"} {
 				testutil.RequireEqual(t, path+" is premium", testutil.Must(title.IsPremiumFile(t.Context(), path)), path == "hd")
 			}
+		}
+	}
+}
+
+func TestPremiumPeriodOfASharedIntroLocksNoFreeRendition(t *testing.T) {
+	for _, variants := range [][]any{{"hd", "sd"}, {"sd", "hd"}} {
+		title := signTitle(t, listSharedIntroFiles(variants), publish.Options{Premium: []string{"a.mpd#intro", "a.mpd#hd"}})
+		for _, path := range []string{"intro", "sd", "hd"} {
+			testutil.RequireEqual(t, fmt.Sprint(variants, path, " is premium"), testutil.Must(title.IsPremiumFile(t.Context(), path)), path == "hd")
 		}
 	}
 }
