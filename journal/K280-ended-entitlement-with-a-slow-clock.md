@@ -8,7 +8,9 @@ A tester, which is a model, found it in Chromium.
 
 **Fix.** Before the top playlist of a title with premium renditions reaches the player, a page with such an entitlement reads a gateway's `Date`, and drops the entitlement if it has ended. If that date is wrong, the ledger's quote restores it.
 
-**Cost.** An entitled viewer sends one `HEAD` request for each title with premium renditions, and its first frame waits for the answer. Any viewer of such a title waits for the read of its storage. Both waits together end after 2 s. With a premium codec or premium DASH audio, a storage that hangs adds the 5 s of [K248](K248-premium-below-free.md) before them.
+A second tester (a model) showed that only the first name in `gatewayUrl` was asked, so the bug remained while that host was down. All names are now asked at once.
+
+**Cost.** An entitled viewer sends one `HEAD` request to each gateway name for each title with premium renditions, and its first frame waits for the answer. Any viewer of such a title waits for the read of its storage. Both waits together end after 2 s. With a premium codec or premium DASH audio, a storage that hangs adds the 5 s of [K248](K248-premium-below-free.md) before them.
 If no gateway answers in that time, or a proxy hides `Date`, the device's clock decides as before. Distrusting the entitlement then would take premium from paying viewers in every outage of the gateways, which playback must outlast.
 
 **Tests.** "is not used by player ... after its end" in `web/test/entitlement.test.js` failed for both players without the fix. The tester's script passes. "expected failure, K280" there shows what remains.

@@ -88,9 +88,13 @@ export function convertSwarmOptions(options: SwarmOptions, reportError: (error: 
   if (urls.length === 0 || (urls.length > 1 && !urls.every(canDial))) {
     throw new TypeError(`gatewayUrl is [${urls.join(", ")}], expected one URL, or several HTTPS URLs without a path`);
   }
-  const directoryUrl = new URL(String(urls[0]));
-  directoryUrl.pathname = directoryUrl.pathname.replace(/\/?$/, "/v1/directory");
-  directoryUrl.searchParams.set("format", "binary");
+  const buildDirectoryUrl = (url: URL | undefined) => {
+    const directoryUrl = new URL(String(url));
+    directoryUrl.pathname = directoryUrl.pathname.replace(/\/?$/, "/v1/directory");
+    directoryUrl.searchParams.set("format", "binary");
+    return directoryUrl;
+  };
+  const directoryUrl = buildDirectoryUrl(urls[0]);
   return {
     async getIceServers() {
       const { iceServers = [] } = options;
@@ -112,7 +116,14 @@ export function convertSwarmOptions(options: SwarmOptions, reportError: (error: 
       return new Uint8Array(await response.arrayBuffer());
     },
     async fetchServerTime() {
-      const { headers } = await fetch(directoryUrl, { method: "HEAD", cache: "no-store" });
+      const requests = urls.map((url) => fetch(buildDirectoryUrl(url), { method: "HEAD", cache: "no-store" }));
+      // Promise.any needs Chromium 85.
+      const { headers } = await new Promise<Response>((resolve, reject) => {
+        Promise.all(requests.map((request) => request.then(resolve, () => undefined))).then(
+          () => reject(new Error(`no gateway of [${urls.join(", ")}] has told its time`)),
+          reject,
+        );
+      });
       return Date.parse(headers.get("Date") ?? "");
     },
     formatSocketUrl(address) {
