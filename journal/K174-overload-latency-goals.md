@@ -29,7 +29,7 @@ The likely cause is the processor time for the second round trip of [K33](K33-to
 
 ## What remains
 
-The scenarios keep their original limits as expected failures, and enforce wider ones. Where only some runs miss a goal, a run that meets it passes too.
-Those enforce a p99 of 2 s for the joins and for the smaller burst short of CPU, and a steady rise to 95% for the restart. [The documentation](../docs/overload.md#tests) has the figures, and names the runs that still failed.
+The goals that every run misses keep their original limits as expected failures, and enforce wider ones. Those that only some runs miss still fail their tests. A marker that accepts either result was tried for them, with wider limits.
+A second model rejected it, because such a test notices neither a fix nor a smaller regression. [The documentation](../docs/overload.md#tests) has the figures, and names the runs that still failed.
 
-**Test.** `TestConnectionsOutlastATotalCut`, `TestFirstCommitmentsPassABurstOfRedemptions`, `TestJoinsBeyondTheGatewaysCPU`, and the short queue of `TestAudienceReturnsAfterEveryGatewayIsKilled`.
+**Test.** `TestConnectionsOutlastATotalCut`, the large cases of `TestFirstCommitmentsPassABurstOfRedemptions`, and the nginx case of `TestJoinsBeyondTheGatewaysCPU` are expected to fail.

@@ -15,7 +15,7 @@ import (
 
 var (
 	knownIssuePattern      = regexp.MustCompile(`(?m)^\| (K\d+) \|`)
-	expectedFailurePattern = regexp.MustCompile(`(?:(?:ExpectBug|expectIntermittentBug)\(\w+(?:\.\w+)?, "|expected failure, )(K\d+)`)
+	expectedFailurePattern = regexp.MustCompile(`(?:ExpectBug\(\w+(?:\.\w+)?, "|expected failure, )(K\d+)`)
 )
 
 func readFile(path string) string {

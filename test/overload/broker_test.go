@@ -93,17 +93,15 @@ type redemptionBurst struct {
 	leaverCount, seconds int
 	// p99Ceiling, unless it is 0, replaces maxP99, which the burst is expected to miss.
 	p99Ceiling time.Duration
-	// hasIntermittentMiss is set if only some runs miss maxP99.
-	hasIntermittentMiss bool
 }
 
 // The generator of one burst needs up to 12 cores, so the runs are sequential.
 func TestFirstCommitmentsPassABurstOfRedemptions(t *testing.T) {
 	for name, burst := range map[string]redemptionBurst{
-		"cpu":             {(*fixture).prepareBrokerCPU, 20_000, 5, 45 * time.Second, false},
-		"bandwidth":       {(*fixture).prepareBrokerBandwidth, 20_000, 5, 45 * time.Second, false},
-		"small-bandwidth": {(*fixture).prepareBrokerBandwidth, viewerCount, 8, 0, false},
-		"small-cpu":       {(*fixture).prepareBrokerCPU, viewerCount, 8, 0, true},
+		"cpu":             {(*fixture).prepareBrokerCPU, 20_000, 5, 45 * time.Second},
+		"bandwidth":       {(*fixture).prepareBrokerBandwidth, 20_000, 5, 45 * time.Second},
+		"small-bandwidth": {(*fixture).prepareBrokerBandwidth, viewerCount, 8, 0},
+		"small-cpu":       {(*fixture).prepareBrokerCPU, viewerCount, 8, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			forEachVariant(t, func(t *testing.T, proxy proxyName) { startService(t, proxy).runRedemptionBurst(burst) })
@@ -142,12 +140,9 @@ func (f *fixture) runRedemptionBurst(burst redemptionBurst) {
 		f.t.Error("expected a use of at least 80%")
 	}
 	for _, end := range []int{burstEnd, burstStart + 30} {
-		switch {
-		case burst.p99Ceiling > 0:
+		if burst.p99Ceiling > 0 {
 			line.expectP99Miss(measure.FirstCommitmentLatency, burstStart, end, burst.p99Ceiling)
-		case burst.hasIntermittentMiss:
-			line.expectIntermittentP99Miss(measure.FirstCommitmentLatency, burstStart, end)
-		default:
+		} else {
 			line.checkP99(measure.FirstCommitmentLatency, burstStart, end)
 		}
 	}

@@ -91,7 +91,7 @@ func TestJoinsBeyondTheGatewaysCPU(t *testing.T) {
 			// nginx cannot hold joiners back while the gateways lack CPU.
 			line.expectP99Miss(measure.RedeemLatency, joinStart, joinEnd, 10*time.Second)
 		} else {
-			line.expectIntermittentP99Miss(measure.RedeemLatency, joinStart, joinEnd)
+			line.checkP99(measure.RedeemLatency, joinStart, joinEnd)
 		}
 		mutex.Lock()
 		defer mutex.Unlock()

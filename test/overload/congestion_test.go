@@ -3,7 +3,6 @@
 package overload
 
 import (
-	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -187,16 +186,6 @@ func testAudienceReturns(t *testing.T, queueTime time.Duration, observedSeconds 
 				return
 			}
 		}
-		violation := errors.New("the count has not reached 99% of the audience")
-		if queueTime != shortQueueTime {
-			t.Fatal(violation)
-		}
-		// Admission control keeps a queue below 50 ms, and so leaves some of the budget unused.
-		expectIntermittentBug(t, "K174", violation)
-		testutil.RequireEqual(t, "the count has risen steadily", slices.IsSorted(counts), true)
-		watchingCount := line.Measurements.Seconds[faultEnd+len(counts)*windowSeconds].Counters[measure.WatchingViewers]
-		if count := counts[len(counts)-1]; int64(count) < watchingCount*95/100 {
-			t.Errorf("%d of %d viewers are connected at the end, expected at least 95%%", count, watchingCount)
-		}
+		t.Error("the count has not reached 99% of the audience")
 	})
 }

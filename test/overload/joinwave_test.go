@@ -36,11 +36,10 @@ func TestJoinWaveRecoversFromAQueueThatFillsAtItsEnd(t *testing.T) {
 	t.Parallel()
 	const ceilingSeconds = 210
 	line := runJoinWave(t, waveEnd-3, ceilingSeconds+2*windowSeconds)
-	testutil.RequireNoError(t, line.findConnectionViolation(waveEnd, 0.95, ceilingSeconds))
-	// The pairs that were paused fill the budget again, so joiners can wait until the run ends.
+	line.checkRecovery(waveEnd, 0.95, ceilingSeconds)
 	var violation error
 	if seconds := line.findRecoveryTime(waveEnd, 0.95); seconds > maxWaveRecoverySeconds {
 		violation = fmt.Errorf("the recovery time is %d s, expected at most %d s", seconds, maxWaveRecoverySeconds)
 	}
-	expectIntermittentBug(t, "K17", violation)
+	testutil.ExpectBug(t, "K17", violation)
 }

@@ -14,8 +14,6 @@ import (
 
 const (
 	maxP99 = 500 * time.Millisecond
-	// intermittentP99Ceiling is enforced where some runs miss maxP99.
-	intermittentP99Ceiling = 2 * time.Second
 	// windowSeconds is the span over which a p99 is taken.
 	windowSeconds = 10
 )
@@ -84,31 +82,10 @@ func (l *timeline) findConnectionViolation(faultEnd int, minShare float64, maxSe
 // expectP99Miss marks maxP99 as a goal that is missed, and still requires a p99 of at most ceiling.
 func (l *timeline) expectP99Miss(distribution measure.Distribution, from, to int, ceiling time.Duration) {
 	l.t.Helper()
-	l.checkP99Ceiling(distribution, from, to, ceiling)
-	testutil.ExpectBug(l.t, "K174", l.findP99Violation(distribution, from, to))
-}
-
-// expectIntermittentP99Miss is expectP99Miss for a goal that some runs meet.
-func (l *timeline) expectIntermittentP99Miss(distribution measure.Distribution, from, to int) {
-	l.t.Helper()
-	l.checkP99Ceiling(distribution, from, to, intermittentP99Ceiling)
-	expectIntermittentBug(l.t, "K174", l.findP99Violation(distribution, from, to))
-}
-
-func (l *timeline) checkP99Ceiling(distribution measure.Distribution, from, to int, ceiling time.Duration) {
-	l.t.Helper()
 	if p99 := l.findP99(distribution, from, to); p99 > ceiling {
 		l.t.Errorf("the p99 of %s is %v, expected at most %v", distribution, p99, ceiling)
 	}
-}
-
-// expectIntermittentBug is testutil.ExpectBug for a time goal that some runs meet, so a nil violation
-// fails no test. The caller must enforce a wider limit.
-func expectIntermittentBug(t *testing.T, id string, violation error) {
-	t.Helper()
-	if violation != nil {
-		testutil.ExpectBug(t, id, violation)
-	}
+	testutil.ExpectBug(l.t, "K174", l.findP99Violation(distribution, from, to))
 }
 
 func (l *timeline) checkRecovery(faultEnd int, minShare float64, maxSeconds int) {
