@@ -430,3 +430,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K283: audio that was bought ahead was evicted unread from a small cache](K283-prefetched-audio-is-evicted.md)
 - [K282: a restore on a host with a wrong clock misdated its loss](K282-restore-with-a-wrong-clock.md)
 - [K284: After a restore, a chargeback exceeded its pending amount or charged refunded allowance](K284-chargebacks-after-a-restore.md)
+- [K286: after a shortened window, a chain between two outages keeps its escrow for the old window](K286-chain-between-two-pauses.md)

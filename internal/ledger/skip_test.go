@@ -149,3 +149,26 @@ func TestShorterWindowsPassSkippedChainNumbersAfterAUsedBlock(t *testing.T) {
 		d.expectBalanced()
 	}
 }
+
+func TestChainBetweenTwoPausesIsRefundedByItsShorterWindow(t *testing.T) {
+	d := newFundedDevice(t, payword.Cash, 1_000_000)
+	d.upgradeShards()
+	d.setPolicy(func(policy *Policy) { policy.RedemptionWindow = time.Hour })
+	d.serveFor(10 * time.Second)
+	d.openChain(payee, 100)
+	d.setPolicy(useShortWindows)
+	d.serveFor(10 * time.Second)
+	for range 2 {
+		d.openChain(payee, 100)
+		d.resumeAfterPause(10 * time.Minute)
+	}
+	d.openChain(payee, 100)
+	d.serveFor(2 * time.Minute)
+	var violation error
+	if escrow := d.getBalance(payer).Escrow; escrow != 10_000 {
+		violation = fmt.Errorf("the escrow is %d, expected only the 10000 of the chain with the longer window", escrow)
+	}
+	testutil.ExpectBug(t, "K286", violation)
+	d.serveFor(2 * time.Hour)
+	expectEqual(t, "payer balance after all windows", d.getBalance(payer), protocol.Balance{Cash: 1_000_000})
+}
