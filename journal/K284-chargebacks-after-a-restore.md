@@ -1,6 +1,6 @@
 # K284: After a restore, a chargeback exceeded its pending amount or charged refunded allowance
 
-**Found by** a model, which extended a seeded test for [K281](K281-refund-after-a-chargeback-changes-class.md). Unit tests show all three cases on the code before that fix. None was run on real processes.
+**Found by** a model, which extended a seeded test for [K281](K281-refund-after-a-chargeback-changes-class.md). Unit tests show all three cases on the code before K281's fix, which was later reverted. None was run on real processes.
 
 **A chargeback took 40 after it had announced at most 30.** Each refund of a restore sets the limit of the payer's waiting chargebacks to what they have taken plus their remainder. The remainder is an upper bound that ignores
 the limit, so a second refund raised the limit. A limit now only falls. `TestSecondRefundOfARestoreRaisesNoChargebackAboveItsPendingAmount` fails without that.
@@ -8,7 +8,7 @@ the limit, so a second refund raised the limit. A limit now only falls. `TestSec
 **A chargeback charged refunded allowance.** The search for the refunded use stopped at a top-up that had been charged back. If that top-up had not counted the chain, because a correction awaited it, the use lay before the top-up.
 The search now continues. `TestRefundOfARestoreFindsItsUseBeforeATopUpThatWasChargedBack` fails without that.
 
-**Measured.** Of the 20,000 histories of K281's comparison, 10 more pass, and none that passed before fails.
+**Measured.** With K281's fix still in place, of the 20,000 histories of its comparison, 10 more pass, and none that passed before fails.
 
 **What remains.** `TestSeededRestoresKeepEachRangeAndTakeEachDepositOnce` was run with 500 seeds of 100 histories, and seed 312 fails. Two refunded chains of allowance were open across top-ups and a lowering, and the
 chargebacks after the restore charge 30 of their tokens. The earlier chain had settled last, so it was refunded first, and both refunds claimed the use of the later chain. `TestChargebacksChargeNoRefundedTokensThatSpanSeveralLevels` is expected to fail.

@@ -157,9 +157,6 @@ func (s *Shard) recordRepayment(row *accountRow, class payword.Class, amount int
 		row.value.flags &^= flagInDebt
 	}
 	*s.totals.DebtRepaid.Of(class) += amount
-	if credit := s.trackedSubstitutions[row.key]; credit != nil {
-		*credit.debtRepaid.Of(class) += amount
-	}
 	s.emitMovement(EventDebtRepaid, row, class, amount)
 }
 

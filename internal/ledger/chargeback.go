@@ -108,7 +108,6 @@ func (s *Shard) takeCredit(row *accountRow, amount int64, cause Event) {
 // recordChargedBack records that the caller has taken event.Amount from class.
 func (s *Shard) recordChargedBack(class payword.Class, event Event) {
 	*s.totals.ChargedBack.Of(class) += event.Amount
-	s.trackChargedBack(event.Account, event.Class, class, event.Amount)
 	if event.Kind, event.Class = EventChargedBack, class; event.Amount != 0 {
 		s.emitAccountEvent(event)
 	}
@@ -119,7 +118,6 @@ func (s *Shard) incurDebt(row *accountRow, event Event) {
 	s.ensureExtension(&row.value).debt += event.Amount
 	row.value.flags |= flagInDebt
 	s.totals.DebtIncurred += event.Amount
-	s.cancelSubstitution(row.key, event.Class, event.Amount)
 	event.Kind = EventDebtIncurred
 	s.emitAccountEvent(event)
 }

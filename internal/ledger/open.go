@@ -245,13 +245,10 @@ func (s *Shard) settleChain(payeeShard uint16, issued *issuedChains, sequence ui
 	consumed := int64(tokenCount) * int64(record.price)
 	refund := record.value() - consumed
 	row := s.accounts.editRow(&s.versions, record.payerIndex)
-	var position, otherPosition refundPosition
-	var substitutedSum int64
+	var usedEarnings, usePosition int64
 	if s.retainsOutbox {
-		chain, otherClass := s.identifyIssued(payeeShard, issued, sequence), getOtherClass(record.class)
-		position = refundPosition{s.measureUsedEarnings(row, record.class), s.locateUse(row, record.class, chain)}
-		otherPosition = refundPosition{s.measureUsedEarnings(row, otherClass), s.locateUse(row, otherClass, chain)}
-		substitutedSum = s.trackedSubstitutions[row.key].sumClass(otherClass)
+		usedEarnings = s.measureUsedEarnings(row, record.class)
+		usePosition = s.locateUse(row, record.class, s.identifyIssued(payeeShard, issued, sequence))
 	}
 	row.value.removeEscrow(&record)
 	*s.totals.Settled.Of(record.class) += consumed
@@ -264,8 +261,8 @@ func (s *Shard) settleChain(payeeShard uint16, issued *issuedChains, sequence ui
 	activity.Paid, activity.Refunded = consumed, refund
 	if s.chainObserver != nil {
 		s.emitEvent(s.chainObserver, Event{
-			Kind: EventSettled, Account: row.key, Class: record.class, Amount: consumed, Refund: refund, price: record.price, refundPosition: position,
-			Chain: s.identifyIssued(payeeShard, issued, sequence), otherClass: otherPosition, substitutedSum: substitutedSum,
+			Kind: EventSettled, Account: row.key, Class: record.class, Amount: consumed, Refund: refund, price: record.price, usedEarnings: usedEarnings,
+			Chain: s.identifyIssued(payeeShard, issued, sequence), usePosition: usePosition,
 		})
 	}
 	if row.value.tracksClass(record.class) {

@@ -18,8 +18,7 @@ import (
 type Reconciler struct {
 	shards []*Shard
 	// redemptions and settlements lacked their cause when they were applied.
-	redemptions []Event
-	settlements []pendingRefund
+	redemptions, settlements []Event
 }
 
 // Reconciliation is the value that a [Reconciler] has moved, in micro-credits.
@@ -54,7 +53,7 @@ func (r *Reconciler) recordEvent(event *Event) {
 		r.redemptions = append(r.redemptions, *event)
 	case event.Kind == EventSettled && chain.PayerShard != chain.PayeeShard:
 		if mark, _, _ := r.shards[chain.PayeeShard].editReceivedChain(chain); mark != nil {
-			r.settlements = append(r.settlements, pendingRefund{Event: *event})
+			r.settlements = append(r.settlements, *event)
 		}
 	}
 }
@@ -75,24 +74,17 @@ func (r *Reconciler) Reconcile() (result Reconciliation) {
 		}
 	}
 	for index := range r.settlements {
-		r.shards[r.settlements[index].Chain.PayerShard].updateUsedEarnings(&r.settlements[index].Event)
+		r.shards[r.settlements[index].Chain.PayerShard].updateUsedEarnings(&r.settlements[index])
 	}
-	transfers := r.listTransfers()
 	// Each refund undoes the use since its own, so the latest goes first.
-	for _, refunds := range [][]pendingRefund{r.settlements, transfers} {
-		slices.SortStableFunc(refunds, func(a, b pendingRefund) int { return cmp.Compare(a.usedEarnings, b.usedEarnings) })
-	}
+	slices.SortStableFunc(r.settlements, func(a, b Event) int { return cmp.Compare(a.usedEarnings, b.usedEarnings) })
 	for _, event := range slices.Backward(r.settlements) {
 		if mark, wasOpen := r.shards[event.Chain.PayeeShard].closeReceivedChain(event.Chain); wasOpen {
 			result.RefundedCredit += r.shards[event.Chain.PayerShard].reduceSettlement(&event, mark)
 		}
 	}
-	// The other refunds have repaid any debt.
-	for _, transfer := range slices.Backward(transfers) {
-		r.shards[transfer.Chain.PayerShard].applyTransfer(&transfer)
-	}
 	for _, shard := range r.shards {
-		shard.trackedIncomes, shard.trackedRecordCounts, shard.trackedUsedEarnings, shard.trackedSubstitutions = nil, nil, nil, nil
+		shard.trackedIncomes, shard.trackedRecordCounts, shard.trackedUsedEarnings = nil, nil, nil
 	}
 	return result
 }
@@ -131,16 +123,11 @@ func (s *Shard) writeOffRedemption(event *Event) (value int64) {
 	return value
 }
 
-// computeRefund returns the value of an EventSettled beyond tokenCount tokens.
-func computeRefund(event *Event, tokenCount uint16) int64 {
-	// The mark exceeds the settlement only after an override of the payee's shard.
-	return max(0, event.Amount-int64(tokenCount)*int64(event.price))
-}
-
 // reduceSettlement lowers an EventSettled to tokenCount tokens, and returns the
-// value that it refunds. applyTransfer credits event.transferred.
-func (s *Shard) reduceSettlement(event *pendingRefund, tokenCount uint16) (refund int64) {
-	refund = computeRefund(&event.Event, tokenCount)
+// value that it refunds.
+func (s *Shard) reduceSettlement(event *Event, tokenCount uint16) (refund int64) {
+	// The mark exceeds the settlement only after an override of the payee's shard.
+	refund = max(0, event.Amount-int64(tokenCount)*int64(event.price))
 	flows := &s.counterparts[event.Chain.PayeeShard].flows
 	flows.Settled -= refund
 	flows.SettledTokens -= refund / int64(event.price)
@@ -153,23 +140,15 @@ func (s *Shard) reduceSettlement(event *pendingRefund, tokenCount uint16) (refun
 	activity := s.addActivity(payerIndex)
 	activity.Paid, activity.Refunded = -refund, refund
 	s.emitEvent(s.chainObserver, Event{Kind: EventSettled, Account: event.Account, Class: event.Class, Amount: -refund, Refund: refund, Chain: event.Chain})
-	amount := refund - event.transferred.sumClass(getOtherClass(event.Class))
 	if index := s.findTrackedSegment(payer, event.Chain); index >= 0 {
 		// An earlier chain is open, so the timeline still has the use itself.
 		t := s.editTimeline(payer)
-		*t.steps[index].used.Of(event.Class) -= amount
-		s.addCredit(payer, event.Class, amount)
+		*t.steps[index].used.Of(event.Class) -= refund
+		s.addCredit(payer, event.Class, refund)
 		s.limitChargebacks(t)
 		s.advanceTimeline(payer, t, 0)
 		return refund
 	}
-	s.creditRefund(payerIndex, &event.Event, amount)
-	return refund
-}
-
-// creditRefund adds refund to event.Class, in which it undoes the use since event.refundPosition.
-func (s *Shard) creditRefund(payerIndex uint32, event *Event, refund int64) {
-	payer := s.accounts.editRow(&s.versions, payerIndex)
 	// An account uses its earnings last, so the refund first replaces those that it has used since.
 	earnings := max(0, s.measureUsedEarnings(payer, event.Class)-event.usedEarnings)
 	if event.Class == payword.Cash && payer.value.flags&flagHasTimeline == 0 {
@@ -185,6 +164,7 @@ func (s *Shard) creditRefund(payerIndex uint32, event *Event, refund int64) {
 		level := *s.trackedIncomes[payer.key].Of(event.Class) - event.usedEarnings
 		s.addDeposit(payerIndex, timelineStep{kind: stepDeposit, class: event.Class, amount: refund - earnings, level: level, countedTokens: tokens})
 	}
+	return refund
 }
 
 // findTrackedSegment returns the index of the step after the first that has chain in its trackedChains, or -1 if there is none or its use must stay.
@@ -228,11 +208,10 @@ func (s *Shard) updateUsedEarnings(event *Event) {
 func (s *Shard) measureUsedEarnings(row *accountRow, class payword.Class) int64 {
 	if s.trackedIncomes == nil {
 		s.trackedIncomes, s.trackedRecordCounts = map[[16]byte]*ClassAmounts{}, map[[16]byte]*ClassAmounts{}
-		s.trackedUsedEarnings, s.trackedSubstitutions = map[payword.ChainID]ClassAmounts{}, map[[16]byte]*substitutedCredit{}
+		s.trackedUsedEarnings = map[payword.ChainID]ClassAmounts{}
 	}
 	if s.trackedIncomes[row.key] == nil {
 		s.trackedIncomes[row.key], s.trackedRecordCounts[row.key] = new(ClassAmounts), new(ClassAmounts)
-		s.trackedSubstitutions[row.key] = new(substitutedCredit)
 	}
 	account, income := &row.value, *s.trackedIncomes[row.key].Of(class)
 	switch {

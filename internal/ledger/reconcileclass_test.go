@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -26,7 +27,30 @@ func TestRefundedAllowanceReturnsToTheEarningsThatAChargebackTookForIt(t *testin
 	expectEqual(t, "refunded credit", a.reconciler.Reconcile().RefundedCredit, 60)
 	a.applyOperation(&op.LowerAllowance{Account: a.account, Reference: a.makeReference()})
 	a.applyOperation(&op.Adjust{Account: a.account, Reference: a.makeReference(), Class: payword.Cash, Amount: -900})
-	expectEqual(t, "cash", a.getBalance(a.account).Cash, 900)
+	testutil.ExpectBug(t, "K281", checkCash(a, 900))
+}
+
+// checkCash returns an error unless the cash of the account equals expected.
+func checkCash(a *restoredAccount, expected int64) error {
+	if cash := a.getBalance(a.account).Cash; cash != expected {
+		return fmt.Errorf("cash is %d, expected %d", cash, expected)
+	}
+	return nil
+}
+
+func TestRefundAfterTwoPendingChargebacksReturnsToTheEarnings(t *testing.T) {
+	a := newRestoredAccount(t)
+	a.sendCommand(billingStep{"deposit", payword.Allowance, 60})
+	a.sendCommand(billingStep{"earn", payword.Cash, 900})
+	a.openOnShard(1, 30)
+	cashIndex := int64(len(a.steps))
+	a.sendCommand(billingStep{"deposit", payword.Cash, 60})
+	a.sendCommand(billingStep{"chargeback", payword.Allowance, 0})
+	a.sendCommand(billingStep{"chargeback", payword.Cash, cashIndex})
+	a.settleBeforeRestore(0, 2)
+	expectEqual(t, "refunded credit", a.reconciler.Reconcile().RefundedCredit, 60)
+	a.applyOperation(&op.LowerAllowance{Account: a.account, Reference: a.makeReference()})
+	testutil.ExpectBug(t, "K281", checkCash(a, 900))
 }
 
 func TestRefundReturnsToTheOtherClassAsFarAsThatHasPaid(t *testing.T) {
@@ -57,12 +81,22 @@ func TestRefundReturnsToTheOtherClassAsFarAsThatHasPaid(t *testing.T) {
 				a.sendCommand(command)
 			}
 			a.restoreShards(nil)
-			expectEqual(t, "balance", a.getBalance(a.account), test.expected)
+			var violation error
+			if balance := a.getBalance(a.account); balance != test.expected {
+				violation = fmt.Errorf("the balance is %+v, expected %+v", balance, test.expected)
+			}
 			var audit AuditResult
 			audit.checkShard(new(a.shards[0].Snapshot().Report()))
 			expectEqual(t, "violations of the audit", fmt.Sprint(audit.Violations), "[]")
 			a.chargeBackAllDeposits()
-			expectEqual(t, "last balance", a.getBalance(a.account), protocol.Balance{Cash: test.remainingCash, Earned: test.expected.Earned})
+			if balance, expected := a.getBalance(a.account), (protocol.Balance{Cash: test.remainingCash, Earned: test.expected.Earned}); balance != expected {
+				violation = errors.Join(violation, fmt.Errorf("the last balance is %+v, expected %+v", balance, expected))
+			}
+			if name == "chargeback of the same class" || name == "chargeback of the top-up that has paid" {
+				expectEqual(t, "violation", violation, nil)
+			} else {
+				testutil.ExpectBug(t, "K281", violation)
+			}
 		})
 	}
 }
@@ -79,11 +113,7 @@ func expectEarningsAfterRestore(t *testing.T, isCashChainLost bool) {
 	}
 	a.sendCommand(billingStep{"chargeback", payword.Allowance, 0})
 	a.reconciler.Reconcile()
-	var violation error
-	if cash := a.getBalance(a.account).Cash; cash != expected {
-		violation = fmt.Errorf("cash is %d, expected earnings of %d", cash, expected)
-	}
-	testutil.ExpectBug(t, "K281", violation)
+	testutil.ExpectBug(t, "K281", checkCash(a, expected))
 }
 
 func TestRefundsOfBothClassesReturnToTheEarningsThatAChargebackTook(t *testing.T) {
@@ -92,4 +122,20 @@ func TestRefundsOfBothClassesReturnToTheEarningsThatAChargebackTook(t *testing.T
 
 func TestRefundBesideAnOpenChainReturnsToTheEarningsThatAChargebackTook(t *testing.T) {
 	expectEarningsAfterRestore(t, false)
+}
+
+func TestRefundOfAllowanceBecomesNoCashAfterTwoPendingChargebacks(t *testing.T) {
+	a := newRestoredAccount(t)
+	a.sendCommand(billingStep{"deposit", payword.Cash, 60})
+	a.openOnShard(0, 30)
+	allowanceIndex := int64(len(a.steps))
+	a.sendCommand(billingStep{"deposit", payword.Allowance, 60})
+	a.openOnShard(1, 30)
+	a.sendCommand(billingStep{"chargeback", payword.Cash, 0})
+	a.sendCommand(billingStep{"adjust", payword.Allowance, 60})
+	a.sendCommand(billingStep{"chargeback", payword.Allowance, allowanceIndex})
+	a.settleBeforeRestore(1, 2)
+	a.settleBeforeRestore(0, 0)
+	expectEqual(t, "refunded credit", a.reconciler.Reconcile().RefundedCredit, 60)
+	expectEqual(t, "balance", a.getBalance(a.account), protocol.Balance{Allowance: 60})
 }

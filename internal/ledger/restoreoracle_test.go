@@ -126,12 +126,10 @@ func TestSeededRestoresKeepEachRangeAndTakeEachDepositOnce(t *testing.T) {
 			for index := range 100 {
 				a, class := newRestoredAccount(t), disputableClasses[index%2]
 				a.sendRandomCommands(random, class, []string{"deposit", "deposit", "earn", "correction", "chargeback"})
-				isTransferable := a.shards[0].timelines[a.account] == nil &&
-					!slices.ContainsFunc(a.lostSteps, func(index int) bool { return a.steps[index].class != class })
 				a.restoreShards(random)
-				// TestRefundsOfBothClassesReturnToTheEarningsThatAChargebackTook shows a case that this omits.
+				// TestRefundedAllowanceReturnsToTheEarningsThatAChargebackTookForIt shows the case that this omits.
 				hasChargeback := slices.ContainsFunc(a.steps, func(step historyStep) bool { return step.name == "chargeback" })
-				if class == payword.Cash || !hasChargeback || isTransferable {
+				if class == payword.Cash || !hasChargeback {
 					a.credited += a.applyOperation(&op.Adjust{Account: a.account, Reference: a.makeReference(), Class: class, Amount: -1 - random.Int64N(200)}).Amount
 				}
 				a.chargeBackAllDeposits()

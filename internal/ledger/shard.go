@@ -41,8 +41,6 @@ type Shard struct {
 	trackedRecordCounts map[[16]byte]*ClassAmounts
 	// trackedUsedEarnings replaces Event.usedEarnings for the chains that have been in segment.trackedChains.
 	trackedUsedEarnings map[payword.ChainID]ClassAmounts
-	// trackedSubstitutions has the same keys as trackedIncomes.
-	trackedSubstitutions map[[16]byte]*substitutedCredit
 
 	// scratch is nil unless an entry is being processed.
 	*scratch
