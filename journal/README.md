@@ -431,3 +431,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K282: a restore on a host with a wrong clock misdated its loss](K282-restore-with-a-wrong-clock.md)
 - [K284: After a restore, a chargeback exceeded its pending amount or charged refunded allowance](K284-chargebacks-after-a-restore.md)
 - [K286: after a shortened window, a chain between two outages keeps its escrow for the old window](K286-chain-between-two-pauses.md)
+- [K287: dash.js dropped a paying viewer to the free rendition at the next period](K287-dash-later-period-is-free.md)

@@ -38,6 +38,21 @@ describe("a page's entitlement", { skip: findSkipReason("chrome"), concurrency: 
       edits: { "main.mpd": removeIds },
       flags: ["--premium", "media_2.m3u8"],
     });
+    // dash.js chooses the track of a later period by the codec of the first one.
+    const addPeriod = (text) =>
+      splitSet(text)
+        .replace('<AdaptationSet id="0"', '$& selectionPriority="2"')
+        .replace(/avc1\.\w+/g, "avc1.42c00d")
+        .replace(/(<Representation id="2"[^>]*)42c00d/, "$142c01f")
+        .replace(
+          /<Period[^]*<\/Period>/,
+          (period) => period + period.replace(/<Period[^>]*>/, '<Period id="1" start="PT50S">'),
+        );
+    await publishTitle(site.cluster, "periods", {
+      form: "ladder",
+      edits: { "main.mpd": addPeriod },
+      flags: ["--premium", "media_2.m3u8"],
+    });
     await publishTitle(site.cluster, "free", { form: "short" });
   });
   after(async () => {
@@ -185,6 +200,27 @@ describe("a page's entitlement", { skip: findSkipReason("chrome"), concurrency: 
         viewer.cdn.requests.filter((request) => request.status === 403 && readToken(request)).map(({ url }) => url),
         [],
       );
+    });
+  }
+
+  for (const choosesFree of [false, true]) {
+    test(`keeps dash.js with ${choosesFree ? "the viewer's track" : "premium"} in the next period`, async (t) => {
+      const viewer = await (await createViewer(t, { player: "dash", title: "periods" })).open(browser);
+      await waitForHeight(viewer, STANDARD_HEIGHT);
+      await viewer.page.evaluate(() => document.querySelector("video").pause());
+      await viewer.waitUntil("it is connected", ({ statistics }) => statistics?.connected);
+      await site.cluster.run("grant-quality", viewer.account, "1h", "--reference", viewer.account);
+      await viewer.page.evaluate(() => window.chunkpay.getQuote());
+      const getTrackIndex = () => viewer.page.evaluate(() => window.player.getCurrentTrackFor("video").index);
+      await viewer.waitUntil("it selects the premium track", async () => (await getTrackIndex()) === 1);
+      if (choosesFree)
+        await viewer.page.evaluate(() => window.player.setCurrentTrack(window.player.getTracksFor("video")[0]));
+      await viewer.page.evaluate(() => {
+        window.player.seek(52);
+        window.player.play();
+      });
+      await viewer.waitForPosition(53);
+      assert.equal(await getTrackIndex(), choosesFree ? 0 : 1);
     });
   }
 

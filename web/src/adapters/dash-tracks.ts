@@ -10,7 +10,7 @@ interface MediaController {
   setInitialMediaSettingsForType(type: string, period: { id: string }): void;
   getCurrentTrackFor(type: string, periodId: string): MediaInfo | null;
   getTracksFor(type: string, periodId: string): MediaInfo[];
-  setTrack(track: MediaInfo, options: { noSettingsSave: boolean }): void;
+  setTrack(track: MediaInfo | undefined, options?: { noSettingsSave?: boolean }): void;
 }
 
 /** The methods by which the rules of dash.js find a Representation. */
@@ -65,7 +65,7 @@ export function followLimit(
   isEntitled: () => boolean,
 ): (lockedLadder: Ladder | undefined) => void {
   let locked: Ladder | undefined;
-  /** The lock under which the current track of each type was chosen. */
+  /** The lock under which the track that dash.js remembers for each type, and takes for each period, was chosen. */
   const lockedAtSelection: Partial<Record<MediaType, Ladder>> = {};
 
   /** Returns the one of `tracks` that should replace `current`, if any. */
@@ -95,7 +95,6 @@ export function followLimit(
       const current = player.getCurrentTrackFor(type);
       if (!current) continue;
       const replacement = findReplacement(type, current, player.getTracksFor(type));
-      lockedAtSelection[type] = locked;
       // The choice is not the viewer's, so dash.js must not store it.
       if (replacement) player.setCurrentTrack(replacement, true);
     }
@@ -122,9 +121,14 @@ export function followLimit(
             track.id = `index ${track.index}`;
           parent.addTrack(track);
         },
+        setTrack(track, options) {
+          // dash.js remembers the viewer's choice, and later periods must keep it.
+          if (track && isMediaType(track.type) && !options?.noSettingsSave) lockedAtSelection[track.type] = locked;
+          parent.setTrack(track, options);
+        },
         setInitialMediaSettingsForType(type, period) {
           parent.setInitialMediaSettingsForType(type, period);
-          if (!locked || !isMediaType(type)) return;
+          if (!isMediaType(type) || !lockedAtSelection[type]) return;
           const current = parent.getCurrentTrackFor(type, period.id);
           const replacement = current && findReplacement(type, current, parent.getTracksFor(type, period.id));
           if (replacement) parent.setTrack(replacement, { noSettingsSave: true });
@@ -134,6 +138,9 @@ export function followLimit(
     true,
   );
   player.on("streamInitialized", selectTracks);
+  player.on("streamTeardownComplete", () => {
+    for (const type of MEDIA_TYPES) lockedAtSelection[type] = locked;
+  });
   return (lockedLadder) => {
     locked = lockedLadder;
     if (locked) for (const type of MEDIA_TYPES) lockedAtSelection[type] = locked;
