@@ -432,3 +432,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K284: After a restore, a chargeback exceeded its pending amount or charged refunded allowance](K284-chargebacks-after-a-restore.md)
 - [K286: after a shortened window, a chain between two outages keeps its escrow for the old window](K286-chain-between-two-pauses.md)
 - [K287: dash.js dropped a paying viewer to the free rendition at the next period](K287-dash-later-period-is-free.md)
+- [K290: a late attempt of a join on a half-open connection releases chains in use](K290-late-join-releases-chains-in-use.md)

@@ -1,6 +1,7 @@
 package hub
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -162,6 +163,28 @@ func TestLateAttemptLeavesTheChainsOfAnotherConnectionAlone(t *testing.T) {
 		f.answerSubmissions(granted)
 		f.fleet.deliverItems()
 		bob.expectNothing()
+	})
+}
+
+func TestLateAttemptOfAHalfOpenConnectionReleasesNoChainInUse(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		other := f.fleet.addGateway()
+		halfOpen, alice, bob := f.joinSwarm("alice"), other.joinSwarm("alice"), f.addHolder()
+		halfOpen.send(newJoin())
+		alice.send(newJoin())
+		granted := other.grantJoin(1)
+		other.answerSubmissions(granted)
+		alice.expectJoined(1, 1, false)
+		f.answerSubmissions(granted)
+		time.Sleep(recoveredReleaseDelays[0])
+		synctest.Wait()
+		f.fleet.deliverItems()
+		var violation error
+		if len(bob.received) > 0 {
+			bob.expectSignal(protocol.SignalRelease)
+			violation = errors.New("the payee received the release of a chain that its payer got with Recovered = false")
+		}
+		testutil.ExpectBug(t, "K290", violation)
 	})
 }
 
