@@ -433,3 +433,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K286: after a shortened window, a chain between two outages keeps its escrow for the old window](K286-chain-between-two-pauses.md)
 - [K287: dash.js dropped a paying viewer to the free rendition at the next period](K287-dash-later-period-is-free.md)
 - [K290: a late attempt of a join on a half-open connection releases chains in use](K290-late-join-releases-chains-in-use.md)
+- [K288: a restore added a correction's reference and reason to its later parts](K288-restore-adds-text-to-movements.md)
+- [K289: `events` ended early with status 0 if the retention overtook it](K289-replay-ends-early-without-an-error.md)

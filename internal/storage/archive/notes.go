@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
@@ -27,10 +28,38 @@ type noteKey struct {
 	reference  ledger.Reference
 }
 
+// itemKey distinguishes the items that share a noteKey, such as a correction and a settlement that continues it in the same entry.
+type itemKey struct {
+	noteKey
+	// index counts the earlier items with the same noteKey.
+	index int
+}
+
+// listItemsWithKeys yields the items of records that may have a note. records must have whole entries.
+func listItemsWithKeys(records []history.Record) iter.Seq2[itemKey, *history.Item] {
+	return func(yield func(itemKey, *history.Item) bool) {
+		itemCounts := map[noteKey]int{}
+		for _, record := range records {
+			for index, item := range record.Items {
+				if !mayHaveNote(item) {
+					continue
+				}
+				key := noteKey{item.EntryCount, record.Account, item.Reference}
+				if !yield(itemKey{key, itemCounts[key]}, &record.Items[index]) {
+					return
+				}
+				itemCounts[key]++
+			}
+		}
+	}
+}
+
 // noteIndex holds the notes of the entries of segment.
 type noteIndex struct {
 	segment history.Segment
 	notes   map[noteKey][]byte
+	// hasNote is true for the items that have the note of their noteKey.
+	hasNote map[itemKey]bool
 }
 
 func newNoteIndex(segment history.Segment, records []history.Record) noteIndex {
@@ -42,13 +71,14 @@ func newNoteIndex(segment history.Segment, records []history.Record) noteIndex {
 // addRecords also adds the items that have a reference and no note, since nothing of them is missing.
 func (n *noteIndex) addRecords(records []history.Record) {
 	if n.notes == nil {
-		n.notes = map[noteKey][]byte{}
+		n.notes, n.hasNote = map[noteKey][]byte{}, map[itemKey]bool{}
 	}
-	for _, record := range records {
-		for _, item := range record.Items {
-			if key := (noteKey{item.EntryCount, record.Account, item.Reference}); mayHaveNote(item) && len(n.notes[key]) == 0 {
-				n.notes[key] = item.Note
-			}
+	for key, item := range listItemsWithKeys(records) {
+		if len(n.notes[key.noteKey]) == 0 {
+			n.notes[key.noteKey] = item.Note
+		}
+		if len(item.Note) > 0 {
+			n.hasNote[key] = true
 		}
 	}
 }
@@ -58,10 +88,9 @@ func mayHaveNote(item history.Item) bool {
 }
 
 func (n *noteIndex) fillNotes(records []history.Record) {
-	for _, record := range records {
-		for index := range record.Items {
-			item := &record.Items[index]
-			item.Note = n.notes[noteKey{item.EntryCount, record.Account, item.Reference}]
+	for key, item := range listItemsWithKeys(records) {
+		if item.Note = nil; n.hasNote[key] {
+			item.Note = n.notes[key.noteKey]
 		}
 	}
 }

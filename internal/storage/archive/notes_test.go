@@ -4,11 +4,15 @@ import (
 	"errors"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 )
 
@@ -91,5 +95,29 @@ func TestDamagedSpillsAndRecentNotesAreNeverSilent(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestRestoreAddsNoTextToASettlementInTheEntryOfItsCorrection(t *testing.T) {
+	c, directory := newFundedCluster(t)
+	c.upgradeToLatest()
+	terms, _ := c.openChain(testPayer, testPayee)
+	c.redeemChain(terms, 7, true)
+	settlement, _ := c.shards[1].AppendSettlement(nil, 0, ledger.Cursor{})
+	c.applyBatch(0, func(b *ledger.Batch) {
+		b.AppendRequest(&op.Request{
+			Operation: &op.Adjust{Account: testPayer, Reference: op.HashReference("ticket-1"), Amount: -payerFunds, Class: payword.Cash},
+			Note:      codec.Append(nil, &op.Note{Reference: "ticket-1", Reason: "mistake"}),
+		})
+		b.Append(&op.Deliver{Message: settlement})
+	})
+	c.backUp(directory)
+	expected := c.buildStatement("", testPayer).Movements
+	if first, last := expected[1], expected[len(expected)-1]; first.Reason == "" || last.Reason != "" || last.ReferenceDigest != first.ReferenceDigest {
+		t.Fatalf("the movements are %+v, expected parts of one adjustment with and without its reason", expected)
+	}
+	c.restore(directory, RestoreOptions{})
+	if actual := c.buildStatement("", testPayer).Movements; !slices.Equal(actual, expected) {
+		t.Fatalf("the restored movements are %+v, expected %+v", actual, expected)
 	}
 }

@@ -15,6 +15,8 @@ import (
 	"github.com/novellastream/chunkpay/internal/storage/history"
 )
 
+var errDeletedDuringReplay = errors.New("the backup's retention has deleted the files that this command had yet to read; repeat the command")
+
 // replayer applies the archived entries of one shard. Where they end before a
 // later snapshot, it crosses the gap by loading that snapshot. It continues past
 // damage as far as it can, and its user must report that damage.
@@ -171,13 +173,21 @@ func (r *replayer) readMore() (more bool, err error) {
 		return true, err
 	}
 	stop, log := r.cursor, r.timeline.log
+	hasDeletedSnapshot := false
 	for _, file := range snapshots {
 		if r.forkTimeline != 0 && file.timeline.number >= r.forkTimeline {
 			break
 		}
-		if file.getCursor().isAfter(stop) && r.crossGap(file) {
+		if !file.getCursor().isAfter(stop) {
+			continue
+		}
+		if r.crossGap(file) {
 			break
 		}
+		hasDeletedSnapshot = hasDeletedSnapshot || !r.damagedAt[file]
+	}
+	if hasDeletedSnapshot && r.cursor == stop {
+		r.addDamage(stop, func() error { return fmt.Errorf("shard %d: %w", s.id, errDeletedDuringReplay) })
 	}
 	if r.cursor.Timeline == stop.Timeline && r.cursor != stop {
 		endCount = r.cursor.EntryCount

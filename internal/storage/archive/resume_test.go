@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"testing"
@@ -96,4 +97,24 @@ func TestEventsIgnoreASnapshotThatTheBackupHasSuperseded(t *testing.T) {
 	var amounts []int64
 	testutil.RequireNoError(t, reader.ReplayShard(t.Context(), 0, cursor, func(event *Event) { amounts = append(amounts, event.Amount) }))
 	testutil.RequireEqual(t, "deposits after the cursor", fmt.Sprint(amounts), "[4]")
+}
+
+func TestEventsFailIfTheRetentionDeletesEveryListedSnapshot(t *testing.T) {
+	c, directory := newTestCluster(t, 1), t.TempDir()
+	c.upgradeToLatest()
+	deleteEarlierFiles := func(amount int64) {
+		c.depositRange(amount, amount)
+		c.forceSnapshots(directory)
+		setAge(t, directory, "shard-*/*/*.snapshot", 2*DefaultRetention)
+		c.backUp(directory)
+	}
+	deleteEarlierFiles(1)
+	reader := c.openArchive(directory)
+	deleteEarlierFiles(2)
+	eventCount := 0
+	if err := reader.ReplayShard(t.Context(), 0, EventCursor{}, func(*Event) { eventCount++ }); !errors.Is(err, errDeletedDuringReplay) {
+		t.Fatalf("the replay yields %d events and %v, expected %v", eventCount, err, errDeletedDuringReplay)
+	}
+	// A new reader gets the gap and both deposits.
+	testutil.RequireEqual(t, "event count of the next replay", len(testutil.Must(c.listEvents(directory, EventCursor{}))), 3)
 }
