@@ -435,3 +435,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K290: a late attempt of a join on a half-open connection releases chains in use](K290-late-join-releases-chains-in-use.md)
 - [K288: a restore added a correction's reference and reason to its later parts](K288-restore-adds-text-to-movements.md)
 - [K289: `events` ended early with status 0 if the retention overtook it](K289-replay-ends-early-without-an-error.md)
+- [K291: dash.js played unverified segments if the page had extended its loader](K291-dash-loader-of-the-page.md)
+- [K292: after `extend`, destroying dash.js no longer closed its `Chunkpay`](K292-dash-destroy-after-extend.md)
+- [K293: a purchase discarded a limit that the page had set in dash.js during the lock](K293-dash-limit-of-the-page.md)

@@ -64,3 +64,53 @@ for (const isIndexAvailable of [true, false]) {
     assert.deepEqual([requestedIds[1], maxBitrate.video], [[0, 1], isIndexAvailable ? -1 : 9]);
   });
 }
+
+test("dash.js refuses to load if the page has extended a loader first", () => {
+  for (const pageExtension of [undefined, "XHRLoader", "FetchLoader"]) {
+    // dash.js keeps the first extension of each name.
+    const context = pageExtension ? { [pageExtension]: { instance() {} } } : {};
+    attachDash(createChunkpay(), {
+      on() {},
+      destroy() {},
+      extend: (name, instance) => (context[name] ??= { instance }),
+    });
+    const createHttpLoader = () => context.HTTPLoader?.instance.call({ context });
+    if (pageExtension) assert.throws(createHttpLoader, new RegExp(`extended ${pageExtension}`));
+    else assert.doesNotThrow(createHttpLoader);
+  }
+});
+
+test("destroying dash.js closes chunkpay after its methods have been assigned again", () => {
+  const calls = [];
+  const player = { on() {}, extend() {}, destroy: () => calls.push("first") };
+  attachDash({ ...createChunkpay(), close: () => calls.push("close") }, player);
+  Object.assign(player, { destroy: () => calls.push("second") });
+  player.destroy();
+  assert.deepEqual(calls, ["close", "second"]);
+});
+
+test("dash.js keeps a limit that the page has set while premium was locked", () => {
+  const maxBitrate = {};
+  let hooks;
+  attachDash(
+    { isSupported: true, attachPlayer: (player) => (hooks = player) },
+    {
+      on() {},
+      destroy() {},
+      extend() {},
+      getVersion: () => "5.3.0",
+      getSettings: () => ({ streaming: { abr: { maxBitrate } } }),
+      updateSettings: ({ streaming }) => Object.assign(maxBitrate, streaming.abr.maxBitrate),
+    },
+  );
+  for (const [pageLimitKbps, expectedKbps] of [
+    [undefined, -1],
+    [5, 5],
+  ]) {
+    hooks.limitBitrate(9001, undefined, new Ladder("dash", [], { video: 9001, audio: Infinity }));
+    assert.equal(maxBitrate.video, 9);
+    if (pageLimitKbps) maxBitrate.video = pageLimitKbps;
+    hooks.limitBitrate(undefined);
+    assert.equal(maxBitrate.video, expectedKbps);
+  }
+});

@@ -37,6 +37,8 @@ interface DashLoader {
 /** The requests that carry no media. Every other type is verified. */
 const UNVERIFIED_TYPES = ["ContentSteering", "license", "licenseCertificate", "DVBReporting", "CmcdEvent"];
 const PLAYLIST_TYPES = ["MPD", "XLinkExpansion"];
+/** dash.js uses the second for the segments of a low-latency MPD. */
+const LOADER_NAMES = ["XHRLoader", "FetchLoader"];
 
 /** Routes the MPD and segments of `player` through `chunkpay`. Call it before `player.initialize`. */
 export function attachDash(chunkpay: Chunkpay, player: MediaPlayerClass): void {
@@ -51,42 +53,53 @@ function installHooks(getChunkpay: () => Chunkpay, player: MediaPlayerClass): Pl
       (subtitle) =>
         formatLocation(new URL(subtitle.url, document.baseURI)) === formatLocation(new URL(url, document.baseURI)),
     );
-  // dash.js uses the second for the segments of a low-latency MPD.
-  for (const name of ["XHRLoader", "FetchLoader"]) {
-    player.extend(
-      name,
-      function (this: { parent: DashLoader }) {
-        // dash.js copies the returned methods into `parent`, so this keeps the original ones.
-        return createLoader(getChunkpay, isPageSubtitle, { ...this.parent });
-      },
-      true,
-    );
+  function extendLoader(this: { parent: DashLoader }) {
+    // dash.js copies the returned methods into `parent`, so this keeps the original ones.
+    return createLoader(getChunkpay, isPageSubtitle, { ...this.parent });
   }
-  /** The page's own limits, while this adapter has replaced them. */
-  const pageLimitsKbps: { video?: number; audio?: number } = {};
+  for (const name of LOADER_NAMES) player.extend(name, extendLoader, true);
+  // dash.js silently keeps the first extension of a name, and only an extension can see which that is.
+  player.extend(
+    "HTTPLoader",
+    function (this: { context: Record<string, { instance: unknown } | undefined> }) {
+      const name = LOADER_NAMES.find((name) => this.context[name]?.instance !== extendLoader);
+      if (name) throw new Error(`the page has extended ${name} of dash.js, so chunkpay cannot verify its requests`);
+      return {};
+    },
+    true,
+  );
+  /** The page's own limits, and those with which this adapter has replaced them. */
+  const replacedLimits: Partial<Record<MediaType, { pageKbps: number; appliedKbps: number }>> = {};
   let lockedLadder: Ladder | undefined;
   // A change of the setting also makes the rules of dash.js read the Representations again.
   const applyLimit = (type: MediaType, lowestPremium: number | undefined) => {
     const highestFree = lockedLadder?.findHighestFreeBitrate(type) ?? 0;
     const lockedBitsPerSecond = lowestPremium && Math.max(lowestPremium, highestFree + 1);
-    const pageLimitKbps = pageLimitsKbps[type] ?? player.getSettings().streaming?.abr?.maxBitrate?.[type] ?? -1;
-    const limits = [pageLimitKbps, ((lockedBitsPerSecond ?? 0) - 1) / 1000].filter((limit) => limit > 0);
+    const [replaced, currentKbps] = [
+      replacedLimits[type],
+      player.getSettings().streaming?.abr?.maxBitrate?.[type] ?? -1,
+    ];
+    const pageKbps = replaced?.appliedKbps === currentKbps ? replaced.pageKbps : currentKbps;
+    const limits = [pageKbps, ((lockedBitsPerSecond ?? 0) - 1) / 1000].filter((limit) => limit > 0);
+    const appliedKbps = limits.length > 0 ? Math.min(...limits) : -1;
     // eslint-disable-next-line @typescript-eslint/no-unsafe-class-instance-assignment -- The class exists only as a type.
-    player.updateSettings({
-      streaming: { abr: { maxBitrate: { [type]: limits.length > 0 ? Math.min(...limits) : -1 } } },
-    });
-    pageLimitsKbps[type] = lockedBitsPerSecond === undefined ? undefined : pageLimitKbps;
+    player.updateSettings({ streaming: { abr: { maxBitrate: { [type]: appliedKbps } } } });
+    replacedLimits[type] = { pageKbps, appliedKbps };
   };
   lockRepresentations(player, () => lockedLadder);
   const isEntitled = () => getChunkpay().entitlement !== undefined;
   const selectTracks = followLimit(player, () => getChunkpay().ladder.hasPremium, isEntitled);
   const changeLock = deferIndexes(player, isEntitled);
-  // dash.js has no event for its destruction.
-  const destroy = player.destroy.bind(player);
-  player.destroy = () => {
+  // dash.js has no event for its destruction, and its `extend` assigns every method again.
+  const wrapDestroy = (original: () => void) => () => {
     void getChunkpay().close();
-    destroy();
+    original.call(player);
   };
+  let destroy = wrapDestroy(player.destroy.bind(player));
+  Object.defineProperty(player, "destroy", {
+    get: () => destroy,
+    set: (original: () => void) => (destroy = wrapDestroy(original)),
+  });
   return {
     getMedia() {
       try {
