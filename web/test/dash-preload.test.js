@@ -1,0 +1,81 @@
+// The track of a period that dash.js has preloaded, while the active period has no premium.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { importSource } from "./source.js";
+
+const { followLimit } = await importSource("adapters/dash-tracks.ts");
+const { Ladder } = await importSource("ladder.ts");
+
+const BITRATES = { free: 300_000, premium: 900_000 };
+const PERIODS = { intro: ["free"], main: ["free", "premium"] };
+const LADDER = new Ladder(
+  "dash",
+  Object.entries(BITRATES).map(([id, bitsPerSecond]) => ({
+    type: "video",
+    bitsPerSecond,
+    codecs: "",
+    isPremium: id === "premium",
+  })),
+);
+
+/** Returns a stub of dash.js that plays the period "intro" and has preloaded "main". */
+function createPreloadedPlayer(isEntitled) {
+  const listeners = new EventTarget();
+  const currentTracks = {};
+  let activePeriodId = "intro";
+  const getTracksFor = (type, periodId) =>
+    (type === "video" ? PERIODS[periodId] : []).map((id) => ({
+      id,
+      type,
+      streamInfo: { id: periodId },
+      bitrateList: [{ bandwidth: BITRATES[id] }],
+    }));
+  const controller = {
+    getTracksFor,
+    getCurrentTrackFor: (type, periodId) => (type === "video" && currentTracks[periodId]) || null,
+    setTrack: (track) => (currentTracks[track.streamInfo.id] = track),
+    setInitialMediaSettingsForType: (type, { id }) => (currentTracks[id] = getTracksFor(type, id).at(-1)),
+  };
+  const player = {
+    on: (name, listener) => listeners.addEventListener(name, listener),
+    extend: (name, extension) =>
+      name === "MediaController" && Object.assign(controller, extension.call({ parent: controller })),
+    getSettings: () => ({}),
+    getTracksFor: (type) => getTracksFor(type, activePeriodId),
+    getCurrentTrackFor: (type) => controller.getCurrentTrackFor(type, activePeriodId),
+    setCurrentTrack: (track, noSettingsSave) => controller.setTrack(track, { noSettingsSave }),
+  };
+  const applyLock = followLimit(
+    player,
+    () => true,
+    () => isEntitled,
+  );
+  const setEntitled = (value) => {
+    isEntitled = value;
+    applyLock(isEntitled ? undefined : LADDER);
+  };
+  setEntitled(isEntitled);
+  for (const id of Object.keys(PERIODS)) controller.setInitialMediaSettingsForType("video", { id });
+  return {
+    setEntitled,
+    getMainTrackId: () => currentTracks.main.id,
+    activateMainPeriod() {
+      activePeriodId = "main";
+      listeners.dispatchEvent(new Event("periodSwitchCompleted"));
+    },
+  };
+}
+
+test("expected failure, K294: a preloaded period keeps its premium track after the entitlement has ended", () => {
+  const player = createPreloadedPlayer(true);
+  player.setEntitled(false);
+  assert.equal(player.getMainTrackId(), "premium");
+});
+
+test("expected failure, K294: a preloaded period becomes active with its free track after a purchase", () => {
+  const player = createPreloadedPlayer(false);
+  assert.equal(player.getMainTrackId(), "free");
+  player.setEntitled(true);
+  player.activateMainPeriod();
+  assert.equal(player.getMainTrackId(), "free");
+});
