@@ -105,6 +105,15 @@ func (r *replayer) verifyRemainingFiles() []error {
 		s.verifyDiscardedNotes(fileChecker{}), s.verifyHistory(func(history.Segment) bool { return true }))
 }
 
+// readRetainedFrom returns retainedFrom as a running backup has last stored it.
+func (s *shardArchive) readRetainedFrom() Cursor {
+	var current inventory
+	if readCheckedFile(s.getInventoryPath(), &current) != nil {
+		return Cursor{}
+	}
+	return current.RetainedFrom
+}
+
 // isStillListed is false for a snapshot that a running backup has superseded.
 func (s *shardArchive) isStillListed(file snapshotFile) bool {
 	var current inventory

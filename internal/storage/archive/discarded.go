@@ -101,18 +101,20 @@ func (i *indexer) deleteExpiredNotes() error {
 func (s *shardArchive) verifyDiscardedNotes(files fileChecker) (damage []error) {
 	for _, segment := range s.getCatalog().Discarded {
 		damage = appendError(damage, files.checkFile(s.discardedNotes.GetPath(segment.Segment), func() error {
-			_, err := s.readDiscardedNotes(segment.Segment)
+			_, err := s.readDiscardedNotes(segment)
 			return err
 		}))
 	}
 	return damage
 }
 
-func (s *shardArchive) readDiscardedNotes(segment history.Segment) ([]history.Record, error) {
-	records, err := s.discardedNotes.Read(segment)
-	if err != nil {
+func (s *shardArchive) readDiscardedNotes(segment discardedSegment) ([]history.Record, error) {
+	records, err := s.discardedNotes.Read(segment.Segment)
+	if err != nil && segment.Timeline < s.readRetainedFrom().Timeline {
+		return nil, fmt.Errorf("shard %d: %w", s.id, errDeletedDuringReplay)
+	} else if err != nil {
 		return nil, fmt.Errorf("%s is damaged or missing, so the text of the references and reasons of discarded writes is lost: %w",
-			s.discardedNotes.GetPath(segment), errors.Unwrap(err))
+			s.discardedNotes.GetPath(segment.Segment), errors.Unwrap(err))
 	}
 	return records, nil
 }
@@ -124,7 +126,7 @@ func (r *eventReader) findDiscardedNote(key noteKey) []byte {
 			continue
 		}
 		if r.discardedNotes.segment != segment.Segment {
-			records, err := r.archive.readDiscardedNotes(segment.Segment)
+			records, err := r.archive.readDiscardedNotes(segment)
 			if err != nil {
 				r.addDamage(segment, func() error { return err })
 			}

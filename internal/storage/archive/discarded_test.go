@@ -105,3 +105,17 @@ func TestDamagedNotesOfDiscardedWritesAreNeverSilent(t *testing.T) {
 		}
 	}
 }
+
+func TestNotesThatTheRetentionDeletesDuringAnAuditAreNoDamage(t *testing.T) {
+	c, directory := discardTwoWrites(t, true, func(*testCluster) {})
+	reader := c.openArchive(directory)
+	testutil.RequireEqual(t, "existence of notes", len(listFiles(t, directory, "discarded-notes/*.history")) > 0, true)
+	setAge(t, directory, "shard-*/*/*.snapshot", 2*DefaultRetention)
+	c.backUp(directory)
+	testutil.RequireEqual(t, "count of files with notes after the retention", len(listFiles(t, directory, "discarded-notes/*.history")), 0)
+	testutil.RequireNoError(t, tryAudit(t, directory))
+	report := strings.Join(testutil.Must(reader.Audit(t.Context())).Violations, "\n")
+	if strings.Contains(report, "damaged") || !strings.Contains(report, errDeletedDuringReplay.Error()) {
+		t.Errorf("the audit reports %q, expected only %q", report, errDeletedDuringReplay)
+	}
+}

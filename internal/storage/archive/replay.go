@@ -194,6 +194,9 @@ func (r *replayer) readMore() (more bool, err error) {
 	}
 	if endCount > stop.EntryCount && !isDeleted {
 		r.addDamage(stop, func() error {
+			if s.readRetainedFrom().isAfter(stop) {
+				return fmt.Errorf("shard %d: %w", s.id, errDeletedDuringReplay)
+			}
 			return fmt.Errorf("%s, so entries %d to %d of shard %d cannot be replayed", log.Locate(stop.EntryCount), stop.EntryCount+1, endCount, s.id)
 		})
 	}
