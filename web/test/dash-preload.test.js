@@ -7,6 +7,7 @@ const { followLimit } = await importSource("adapters/dash-tracks.ts");
 const { Ladder } = await importSource("ladder.ts");
 
 const BITRATES = { free: 300_000, premium: 900_000 };
+const POSITION_SECONDS = 30;
 const PERIODS = { intro: ["free"], main: ["free", "premium"] };
 const LADDER = new Ladder(
   "dash",
@@ -22,7 +23,8 @@ const LADDER = new Ladder(
 function createPreloadedPlayer(isEntitled) {
   const listeners = new EventTarget();
   const currentTracks = {};
-  let activePeriodId = "intro";
+  const activePeriodId = "intro";
+  const seekTargets = [];
   const getTracksFor = (type, periodId) =>
     (type === "video" ? PERIODS[periodId] : []).map((id) => ({
       id,
@@ -40,6 +42,14 @@ function createPreloadedPlayer(isEntitled) {
     on: (name, listener) => listeners.addEventListener(name, listener),
     extend: (name, extension) =>
       name === "MediaController" && Object.assign(controller, extension.call({ parent: controller })),
+    time: () => POSITION_SECONDS,
+    seek(seconds) {
+      // dash.js ignores a seek to the current position, and preloads the next period again after any other.
+      if (seconds === POSITION_SECONDS) return;
+      seekTargets.push(seconds);
+      listeners.dispatchEvent(new Event("playbackSeeking"));
+      controller.setInitialMediaSettingsForType("video", { id: "main" });
+    },
     getSettings: () => ({}),
     getTracksFor: (type) => getTracksFor(type, activePeriodId),
     getCurrentTrackFor: (type) => controller.getCurrentTrackFor(type, activePeriodId),
@@ -56,26 +66,20 @@ function createPreloadedPlayer(isEntitled) {
   };
   setEntitled(isEntitled);
   for (const id of Object.keys(PERIODS)) controller.setInitialMediaSettingsForType("video", { id });
-  return {
-    setEntitled,
-    getMainTrackId: () => currentTracks.main.id,
-    activateMainPeriod() {
-      activePeriodId = "main";
-      listeners.dispatchEvent(new Event("periodSwitchCompleted"));
-    },
-  };
+  return { setEntitled, seekTargets, getMainTrackId: () => currentTracks.main.id };
 }
 
-test("expected failure, K294: a preloaded period keeps its premium track after the entitlement has ended", () => {
-  const player = createPreloadedPlayer(true);
-  player.setEntitled(false);
-  assert.equal(player.getMainTrackId(), "premium");
-});
-
-test("expected failure, K294: a preloaded period becomes active with its free track after a purchase", () => {
-  const player = createPreloadedPlayer(false);
-  assert.equal(player.getMainTrackId(), "free");
-  player.setEntitled(true);
-  player.activateMainPeriod();
-  assert.equal(player.getMainTrackId(), "free");
-});
+for (const [wasEntitled, initialId, expectedId] of [
+  [true, "premium", "free"],
+  [false, "free", "premium"],
+]) {
+  test(`a preloaded period moves to ${expectedId} when the entitlement ${wasEntitled ? "ends" : "begins"}`, () => {
+    const player = createPreloadedPlayer(wasEntitled);
+    player.setEntitled(wasEntitled);
+    assert.equal(player.getMainTrackId(), initialId);
+    assert.deepEqual(player.seekTargets, []);
+    player.setEntitled(!wasEntitled);
+    assert.equal(player.getMainTrackId(), expectedId);
+    assert.deepEqual(player.seekTargets, [POSITION_SECONDS + 0.001]);
+  });
+}

@@ -3,6 +3,8 @@ import type { MediaInfo, MediaPlayerClass, Representation } from "dashjs";
 import type { Ladder, MediaType } from "../ladder.js";
 
 const MEDIA_TYPES = ["video", "audio"] as const;
+/** dash.js ignores a seek to the current position. */
+const MIN_SEEK_SECONDS = 0.001;
 
 /** The methods by which dash.js chooses the first track of a period. */
 interface MediaController {
@@ -67,6 +69,8 @@ export function followLimit(
   let locked: Ladder | undefined;
   /** The lock under which the track that dash.js remembers for each type, and takes for each period, was chosen. */
   const lockedAtSelection: Partial<Record<MediaType, Ladder>> = {};
+  /** By ID of each period that dash.js has preloaded, the function that tells whether one of its tracks must change. */
+  const preloadChecks = new Map<string, () => boolean>();
 
   /** Returns the one of `tracks` that should replace `current`, if any. */
   function findReplacement(type: MediaType, current: MediaInfo, tracks: MediaInfo[]): MediaInfo | undefined {
@@ -95,8 +99,11 @@ export function followLimit(
       const current = player.getCurrentTrackFor(type);
       if (!current) continue;
       const replacement = findReplacement(type, current, player.getTracksFor(type));
+      if (!replacement) continue;
       // The choice is not the viewer's, so dash.js must not store it.
-      if (replacement) player.setCurrentTrack(replacement, true);
+      player.setCurrentTrack(replacement, true);
+      // The change discards the preloaded periods.
+      preloadChecks.clear();
     }
   }
 
@@ -105,6 +112,10 @@ export function followLimit(
     "MediaController",
     function (this: { parent: MediaController }): Partial<MediaController> {
       const parent = { ...this.parent };
+      const findPeriodReplacement = (type: MediaType, periodId: string) => {
+        const current = parent.getCurrentTrackFor(type, periodId);
+        return current && findReplacement(type, current, parent.getTracksFor(type, periodId));
+      };
       return {
         addTrack(track) {
           // An AdaptationSet need not have an ID, and dash.js drops a track that differs only in its Representations.
@@ -128,9 +139,9 @@ export function followLimit(
         },
         setInitialMediaSettingsForType(type, period) {
           parent.setInitialMediaSettingsForType(type, period);
+          preloadChecks.set(period.id, () => MEDIA_TYPES.some((one) => findPeriodReplacement(one, period.id)));
           if (!isMediaType(type) || !lockedAtSelection[type]) return;
-          const current = parent.getCurrentTrackFor(type, period.id);
-          const replacement = current && findReplacement(type, current, parent.getTracksFor(type, period.id));
+          const replacement = findPeriodReplacement(type, period.id);
           if (replacement) parent.setTrack(replacement, { noSettingsSave: true });
         },
       };
@@ -138,7 +149,14 @@ export function followLimit(
     true,
   );
   player.on("streamInitialized", selectTracks);
+  player.on("periodSwitchCompleted", ({ toStreamInfo }: { toStreamInfo?: { id: string } | null }) => {
+    if (toStreamInfo) preloadChecks.delete(toStreamInfo.id);
+  });
+  player.on("playbackSeeking", () => {
+    preloadChecks.clear();
+  });
   player.on("streamTeardownComplete", () => {
+    preloadChecks.clear();
     for (const type of MEDIA_TYPES) lockedAtSelection[type] = locked;
   });
   return (lockedLadder) => {
@@ -146,6 +164,8 @@ export function followLimit(
     if (locked) for (const type of MEDIA_TYPES) lockedAtSelection[type] = locked;
     try {
       selectTracks();
+      // dash.js cannot change the track of a preloaded period, but it preloads the period again after a seek.
+      if ([...preloadChecks.values()].some((mustChange) => mustChange())) player.seek(player.time() + MIN_SEEK_SECONDS);
     } catch {
       // It throws until the stream is initialized.
     }
