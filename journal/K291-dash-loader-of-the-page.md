@@ -5,6 +5,8 @@
 **Cause.** dash.js keeps the first extension of a name and ignores later ones, so the adapter's loader was never installed.
 
 **Fix.** When dash.js creates its `HTTPLoader`, before any request, the adapter checks that both loaders are its own, and throws otherwise. `attachDash` cannot check that itself, since only an extension sees the player's table of extensions.
-A page that also extends `HTTPLoader` first, or a controller that the premium lock needs, is not noticed. The manual names those classes.
+
+**What remains.** The check is itself an extension. A second tester (a model) showed that a page which also extends `HTTPLoader` first still plays unverified video, and that the check makes dash.js ignore a page's later extension of that class, which used to work.
+The fix stays, because unverified video is the worse fault. An earlier extension of a controller that the premium lock needs is not noticed either. The manual names those classes. No further fix was tried. "expected failure, K291" shows both cases.
 
 **Test.** "dash.js refuses to load if the page has extended a loader first" in `web/test/adapters.test.js` fails without the fix. The tester's script now ends at the exception, before any request, and its control passes.

@@ -114,3 +114,24 @@ test("dash.js keeps a limit that the page has set while premium was locked", () 
     assert.equal(maxBitrate.video, expectedKbps);
   }
 });
+
+test("expected failure, K291: a page's extension of HTTPLoader replaces the check of the loaders, or is ignored", () => {
+  const pageExtension = { instance() {} };
+  const createPlayer = (context) => ({
+    on() {},
+    destroy() {},
+    extend: (name, instance) => (context[name] ??= { instance }),
+  });
+  const extendedBefore = { HTTPLoader: pageExtension, XHRLoader: pageExtension };
+  attachDash(createChunkpay(), createPlayer(extendedBefore));
+  // No extension that dash.js has kept objects to the page's loader.
+  for (const { instance } of Object.values(extendedBefore))
+    assert.doesNotThrow(() => instance.call({ context: extendedBefore, parent: {} }));
+  assert.equal(extendedBefore.XHRLoader, pageExtension);
+
+  const extendedAfter = {};
+  const player = createPlayer(extendedAfter);
+  attachDash(createChunkpay(), player);
+  player.extend("HTTPLoader", pageExtension.instance);
+  assert.notEqual(extendedAfter.HTTPLoader.instance, pageExtension.instance);
+});
