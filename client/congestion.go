@@ -9,7 +9,7 @@ import (
 // A gateway cannot refuse the load of a saturated network in front of it, so each
 // client sheds its own. It pauses new pairs first, since the origin can replace
 // them, and avoids new connections, each of which costs as much as dozens
-// of requests. journal/congestion.md has the measurements behind the values.
+// of requests. journal/decisions/congestion.md has the measurements behind the values.
 const (
 	// congestedReplyDelay is the excess over a link's fastest reply that indicates congestion.
 	congestedReplyDelay = 250 * time.Millisecond

@@ -13,7 +13,7 @@ import (
 // A dead or hung gateway looks like a congested network, and one that is cut off from the
 // brokers looks like an outage of the ledger. A new connection helps only in the first case of
 // each pair. So the client keeps a failing link, makes one speculative dial, and moves only
-// if the new link works. journal/overload.md has the measurements.
+// if the new link works. journal/decisions/overload.md has the measurements.
 const (
 	// requestFailoverDelay is the time for which a request has had no reply, or only
 	// CodeUnavailable and CodeUnknown, when that dial starts. A gateway answers within 2 s.

@@ -10,7 +10,7 @@ import (
 // Only a payee can finalize a chain, and only one whose commitment it has seen. A payee
 // that leaves therefore retires its handles, and a payer cancels each commitment that it
 // releases. The ledger accepts the cancellation if the payee has retired its handle
-// without listing the chain (journal/session-endings.md).
+// without listing the chain (journal/decisions/session-endings.md).
 
 const (
 	// A cancellation joins any frame after minCancellationAge, by which time the retirement of a payee

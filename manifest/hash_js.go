@@ -15,7 +15,7 @@ const minWebCryptoSize = 32 << 10
 var webCrypto = js.Global().Get("crypto").Get("subtle")
 
 // computeHash prefers WebCrypto, which uses the processor's SHA instructions and
-// does not occupy the page's thread (journal/browser-startup.md).
+// does not occupy the page's thread (journal/decisions/browser-startup.md).
 func computeHash(data []byte) Hash {
 	if len(data) >= minWebCryptoSize && webCrypto.Truthy() {
 		if digest, err := jsbridge.Await(context.Background(), webCrypto, "digest", "SHA-256", jsbridge.NewByteArray(data)); err == nil {

@@ -83,7 +83,7 @@ func (s Settings) validate() error {
 }
 
 // Policy tunes the scheduler. A zero field takes its default.
-// journal/swarm-scheduling.md records their effects.
+// journal/decisions/swarm-scheduling.md records their effects.
 type Policy struct {
 	// UrgentWindow is the play time ahead of the playhead within which chunks come
 	// from the origin. The default is 3 s.

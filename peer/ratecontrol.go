@@ -33,7 +33,7 @@ const (
 
 // rateController finds the rate that a link has to spare from its queueing delay.
 // It keeps the queue empty most of the time, so it yields to any other flow, and the
-// lowest round trip of a pair stays a true baseline. journal/upload-rate.md has its
+// lowest round trip of a pair stays a true baseline. journal/decisions/upload-rate.md has its
 // measurements.
 type rateController struct {
 	rateState

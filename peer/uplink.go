@@ -33,7 +33,7 @@ const (
 type Uplink struct {
 	// FixedRate sends at the cap whatever the delay, which saves the probes and nine
 	// in ten writes. It is off because it can fill a home's upload queue; set it, before
-	// first use, for a link that carries nothing else. See journal/upload-rate.md.
+	// first use, for a link that carries nothing else. See journal/decisions/upload-rate.md.
 	FixedRate bool
 
 	mutex      sync.Mutex

@@ -1,6 +1,6 @@
 // Package pebblelog is the Raft log on Pebble that the segmented log of
 // internal/replica/store replaced, and a benchmark of the two. See
-// journal/raft-log.md. The product does not import it.
+// journal/decisions/raft-log.md. The product does not import it.
 package pebblelog
 
 import (

@@ -5,7 +5,7 @@
 //	go run ./experiments/socketfloor -method epoll
 //	go run ./experiments/socketfloor -method io_uring
 //
-// The product uses epoll; journal/gateway-cache-misses.md has the figures.
+// The product uses epoll; journal/decisions/gateway-cache-misses.md has the figures.
 package main
 
 import (

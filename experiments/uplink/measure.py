@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures an uploader behind a shaped link with a deep queue. See journal/upload-rate.md.
+"""Measures an uploader behind a shaped link with a deep queue. See journal/decisions/upload-rate.md.
 
     unshare --net experiments/uplink/measure.py ./chunkpay --mbit 5 --uploader native
 

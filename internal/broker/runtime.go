@@ -71,7 +71,7 @@ func adaptAffinity(ctx context.Context, logger *slog.Logger) {
 
 // adaptThreadCount makes GOMAXPROCS follow the CPU use. The runtime wakes an idle
 // thread whenever a goroutine becomes runnable, which under light load costs
-// more than the work itself. journal/batch-windows.md has the measurements.
+// more than the work itself. journal/decisions/batch-windows.md has the measurements.
 func adaptThreadCount(ctx context.Context) {
 	governor := threadGovernor{maxCount: runtime.GOMAXPROCS(0), count: runtime.GOMAXPROCS(0)}
 	previousSeconds, previousTime := 0.0, time.Now()

@@ -10,7 +10,7 @@ import (
 )
 
 // A broker also runs a tracker, which shares nothing with the ledger but the connections
-// of gateways and their writes. journal/trackers.md compares that with separate processes.
+// of gateways and their writes. journal/decisions/trackers.md compares that with separate processes.
 
 const catchUpPollInterval = 20 * time.Millisecond
 

@@ -64,7 +64,7 @@ type Payments struct {
 	// EpochLength is the time after which a range of chains ends and starts to wait for its seal.
 	EpochLength time.Duration `toml:"epoch_length"`
 	// AllowShortWindows permits windows of seconds, so that a test sees seals. It is off
-	// because uploaders then lose tokens. See journal/replicated-windows.md.
+	// because uploaders then lose tokens. See journal/decisions/replicated-windows.md.
 	AllowShortWindows bool `toml:"allow_short_windows,omitempty"`
 }
 

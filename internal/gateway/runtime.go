@@ -31,7 +31,7 @@ const (
 // TuneRuntime configures the Go runtime for a process that is one gateway. A host
 // runs many gateways, and each thread that a process may use adds wake-ups, so it
 // lowers GOMAXPROCS unless that variable is set. It may restart the program; see
-// [timerslack.Raise], journal/gateway-io.md and journal/gateway-cache-misses.md.
+// [timerslack.Raise], journal/decisions/gateway-io.md and journal/decisions/gateway-cache-misses.md.
 func TuneRuntime(settings *config.GatewaySettings) error {
 	limit, err := conn.FindConnectionLimit(settings)
 	if err != nil {

@@ -14,7 +14,7 @@ import (
 // its cash and of its allowance, with the use of deposits between them. A chargeback replays
 // them without its deposit. Use is the fall of the deposits from one operation to the next, so
 // payments never touch this state, and it ends where the account's timeline begins.
-// See journal/K58-chargeback-amounts.md.
+// See journal/bugs/K58-chargeback-amounts.md.
 
 const (
 	// A history keeps its last minBillingRecordCount records, and those of the last

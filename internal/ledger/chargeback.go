@@ -14,7 +14,7 @@ import (
 // At op.Version3, a chargeback leaves an account as if it had preceded the
 // corrections that followed its deposit, so that no credit is taken back twice.
 // Later versions add nothing to these lists, and read them for earlier deposits.
-// See journal/chargebacks-and-corrections.md.
+// See journal/decisions/chargebacks-and-corrections.md.
 
 // correctionList is keyed by account ID. An account gets it with its first
 // correction of cash or allowance after a disputable deposit.

@@ -13,7 +13,7 @@ import (
 // that a correction never takes earnings. An account spends its deposits first,
 // in this order: expiring lots by expiry, other deposits, and lots that a
 // correction is waiting for. Its escrow is the beginning of that order, so a lot
-// is taken as far as it lies beyond the escrow. See journal/deposits-and-earnings.md.
+// is taken as far as it lies beyond the escrow. See journal/decisions/deposits-and-earnings.md.
 // From op.Version4, only lots that are not due are listed here, and a timeline has the others.
 
 // funds is keyed by account ID. An account gets it when it first holds both earnings

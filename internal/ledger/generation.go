@@ -11,7 +11,7 @@ import (
 // An override cannot know the generation of an earlier one whose disks are all lost. It may repeat that
 // number, or stay below it. From op.Version4 on, it therefore numbers its chains from the time of its entry. The chains
 // of the earlier override then have lower numbers, unless a clock was set back or they outnumber chainNumbersPerSecond.
-// See journal/K8-two-overrides-one-generation.md.
+// See journal/bugs/K8-two-overrides-one-generation.md.
 const (
 	// chainNumberOriginSeconds is 2026-01-01, in Unix time.
 	chainNumberOriginSeconds = 1_767_225_600

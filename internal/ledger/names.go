@@ -16,7 +16,7 @@ import (
 // The export of bill credits needs the names of accounts. From op.Version2, only
 // their lengths and rows are part of the hashed state. The bytes are zero in an
 // archive, which keeps them in a replaceable file, and after an erasure. See
-// journal/erasure.md.
+// journal/decisions/erasure.md.
 
 // EventErased changes no balance: the name and the notes of the account are removed.
 const EventErased EventKind = "erased"

@@ -11,7 +11,7 @@ import (
 // or a session, then the account; a chain block, then the chain. The functions
 // here request each level for several operations at once, so that the misses
 // overlap, and one window ahead of the next level, so that they also overlap with
-// the execution of a window. They change no state. See journal/ledger-tables.md.
+// the execution of a window. They change no state. See journal/decisions/ledger-tables.md.
 
 const (
 	// prefetchWindow is the number of operations or items that are requested together.

@@ -17,7 +17,7 @@ import (
 //     another restore answer protocol.CodeChainLost instead of reporting a forgery.
 //
 // Both are zero in a cluster that was never restored. A restore before op.Version3
-// drew only the incarnation. See journal/restore-identity.md.
+// drew only the incarnation. See journal/decisions/restore-identity.md.
 const (
 	incarnationShift = 40
 	// maxChainNumber is the limit on the bits of a sequence below its incarnation.

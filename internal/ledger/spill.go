@@ -19,7 +19,7 @@ import (
 // spills, of which the state keeps only the checksums. A broker looks a reference up
 // in those files before it sends the operation, and the answer enters the log as an
 // op.SpillLookup. The previous tables stay in memory until the next spill, so an answer
-// remains valid while one spill happens. See journal/reference-spills.md.
+// remains valid while one spill happens. See journal/decisions/reference-spills.md.
 
 // SpillRowCount is the size at which the current tables spill. It decides the
 // state, so only a new version may change it.

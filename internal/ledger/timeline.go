@@ -9,7 +9,7 @@ import (
 // From op.Version4, the tokens of a chain count as used when the chain was opened. Their number is known
 // only at its settlement, so a billing operation that finds open chains starts a timeline of the account.
 // It is replayed with and without those tokens, the ledger takes what is owed in both cases, and the
-// timeline ends when the chains have settled. See journal/tokens-count-at-the-open.md.
+// timeline ends when the chains have settled. See journal/decisions/tokens-count-at-the-open.md.
 
 // maxTimelineLength bounds the steps of a timeline other than stepBoundary, and so the time of a replay.
 const maxTimelineLength = 256

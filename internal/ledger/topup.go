@@ -8,7 +8,7 @@ import (
 
 // At op.Version3, a top-up pays for a level, and credits only what the allowance lacks of it. If an earlier deposit
 // is charged back, the top-up assumes the part of that deposit that it counted towards its level, as
-// if the chargeback had come first. See journal/chargebacks-and-corrections.md.
+// if the chargeback had come first. See journal/decisions/chargebacks-and-corrections.md.
 
 // topUpCount covers the monthly top-ups of the default Policy.DisputeWindow.
 const topUpCount = 4

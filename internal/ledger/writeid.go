@@ -10,7 +10,7 @@ import (
 
 // A caller that repeats a write after an unknown outcome cannot tell whether its own attempt or an
 // earlier call used the reference. The shard therefore records the op.WriteID of each recent write
-// that took effect. See journal/write-ids.md.
+// that took effect. See journal/decisions/write-ids.md.
 //
 // Any attempt may also arrive late, after the caller's next write. From op.Version4, the shard
 // therefore stores each outcome that a reference does not already fix, and executes no further copy.

@@ -9,7 +9,7 @@ import (
 // the same wall time, once per round interval, so the nodes whose entries arrived
 // one interval ago are about to send more. The gate delays the write until they
 // have. A wrong prediction costs at most a twelfth of the interval.
-// journal/broker-rounds.md has the measurements.
+// journal/decisions/broker-rounds.md has the measurements.
 type syncGate struct {
 	// interval is Config.RoundInterval. With 0, the gate is always open.
 	interval time.Duration

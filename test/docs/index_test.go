@@ -9,7 +9,11 @@ import (
 )
 
 func TestIndexesLinkToEveryDocument(t *testing.T) {
-	for indexPath, pattern := range map[string]string{"../../journal/README.md": "*.md", "../../README.md": "docs/*.md"} {
+	for indexPath, pattern := range map[string]string{
+		"../../journal/README.md":      "decisions/*.md",
+		"../../journal/bugs/README.md": "*.md",
+		"../../README.md":              "docs/*.md",
+	} {
 		directory, index := filepath.Dir(indexPath), readProse(indexPath)
 		paths := testutil.Must(filepath.Glob(filepath.Join(directory, pattern)))
 		if len(paths) < 2 {

@@ -33,7 +33,7 @@ func listAnchors(path string) (anchors []string) {
 
 func TestRelativeLinksResolve(t *testing.T) {
 	var pages []string
-	for _, pattern := range []string{"../../*.md", "../../docs/*.md", "../../journal/*.md"} {
+	for _, pattern := range []string{"../../*.md", "../../docs/*.md", "../../journal/*.md", "../../journal/*/*.md"} {
 		matches := testutil.Must(filepath.Glob(pattern))
 		if len(matches) == 0 {
 			t.Fatalf("no file matches %s", pattern)

@@ -263,7 +263,7 @@ export class Chunkpay {
     this.#backgroundStart = this.#trackStart(restart()).catch((error: unknown) => this.#reportError(error));
   }
 
-  /** Starting the module occupies the page's thread, so it follows the first frame (journal/browser-startup.md). */
+  /** Starting the module occupies the page's thread, so it follows the first frame (journal/decisions/browser-startup.md). */
   #startInBackground(): Promise<unknown> {
     if (this.#isStartDeferred && this.#loader.manifest)
       [this.#backgroundStart, this.#isStartDeferred] = [undefined, false];

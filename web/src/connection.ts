@@ -1,5 +1,5 @@
 // The gateway connections of a page, each with its wallet. One serves the titles of an account in turn, and a page has
-// more only while it plays several titles at once (journal/app-connection.md).
+// more only while it plays several titles at once (journal/decisions/app-connection.md).
 import { type Core, type CoreConnection, type CoreSwarm, loadCore } from "./core.js";
 import { WalletDrainer } from "./drainer.js";
 import { watchClockStep } from "./entitlement.js";

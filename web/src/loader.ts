@@ -1,4 +1,4 @@
-// The player-neutral core of loading (journal/player-loading.md). Whatever comes from the origin is loaded by the
+// The player-neutral core of loading (journal/decisions/player-loading.md). Whatever comes from the origin is loaded by the
 // player's own loader, in response to the player's own request, so that URLs, retries, timeouts and errors are its own.
 import { AdvertUrls } from "./adverts.js";
 import type { PeerCache } from "./cache.js";

@@ -17,7 +17,7 @@ const (
 
 // sendWindow limits the operations that one HTTP request has in flight to what the ledger
 // answers within the router's timeout. An operation that times out is still applied, so without
-// the limit a slow ledger would spend all its time on retries. journal/bulk-writes.md has the
+// the limit a slow ledger would spend all its time on retries. journal/decisions/bulk-writes.md has the
 // measurements. The zero value starts at maxWindowSize. It is safe for concurrent use.
 type sendWindow struct {
 	mutex sync.Mutex

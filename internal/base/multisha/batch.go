@@ -4,7 +4,7 @@
 // With AVX-512, this package runs 16 inputs in the lanes of each instruction
 // instead. With only the SHA extensions, it interleaves two inputs. Otherwise,
 // and with the build tag purego, it uses crypto/sha256.
-// journal/multi-buffer-sha256.md has the measurements.
+// journal/decisions/multi-buffer-sha256.md has the measurements.
 package multisha
 
 import (

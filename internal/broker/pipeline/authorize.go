@@ -11,7 +11,7 @@ import (
 
 // A broker's certificate does not authorize an operation, because brokers also forward what
 // viewers report. Each kind of connection permits only what is listed here, and an operation
-// that is not listed needs an admin token. See journal/minting.md.
+// that is not listed needs an admin token. See journal/decisions/minting.md.
 
 // credentialCacheDuration is how long a connection reuses the verification of an admin token.
 const credentialCacheDuration = time.Second

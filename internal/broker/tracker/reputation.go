@@ -13,7 +13,7 @@ import (
 // The evidence on an account is the outcomes of the tracker's own introductions of it.
 // Each reporter has one vote on it. A vote's weight is computed whenever the account is
 // evaluated, so the votes of a reporter lose weight after it has cast many more, left, or
-// become suspect itself. journal/matching-on-evidence.md compares this with other rules.
+// become suspect itself. journal/decisions/matching-on-evidence.md compares this with other rules.
 
 const (
 	// voteLifetime is the time in which the weight of a vote falls linearly to 0.

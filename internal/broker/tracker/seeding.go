@@ -11,7 +11,7 @@ import (
 
 // Demand exceeds supply where viewers fetch from the origin. The tracker averages
 // their reports by position, and sends idle uploaders to those ranges. Rates are in
-// chunks of payword.ChunkSize per second. journal/directed-seeding.md has the gains.
+// chunks of payword.ChunkSize per second. journal/decisions/directed-seeding.md has the gains.
 
 const (
 	// A swarm's demand is kept for each bucketLength chunks, up to maxBucketCount buckets.

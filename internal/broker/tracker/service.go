@@ -37,7 +37,7 @@ const (
 
 // Service is the tracker of one broker. It matches the viewers of the titles that
 // gateways assign to it, and passes signals between gateways. It is safe for concurrent
-// use. See journal/trackers.md.
+// use. See journal/decisions/trackers.md.
 type Service struct {
 	startTime  time.Time
 	offerLimit ratelimit.Limit

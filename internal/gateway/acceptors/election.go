@@ -5,7 +5,7 @@
 // So one process, the primary, accepts until it is nearly full, and others help only while
 // it is busy. A process that the audience does not need gets no connection. The processes
 // agree through shared memory. If one stops, its successor finds the waiting connections in
-// the socket's queue. See journal/two-lanes.md.
+// the socket's queue. See journal/decisions/two-lanes.md.
 package acceptors
 
 import (

@@ -1,6 +1,6 @@
 // Package admission admits the share of new connections that the network and the CPU can serve,
 // and drops the SYNs of the rest, which costs one packet and no system call. See
-// docs/overload.md and journal/overload.md.
+// docs/overload.md and journal/decisions/overload.md.
 package admission
 
 import (

@@ -1,6 +1,6 @@
 // Package budget limits what each account can make a gateway do. Input is charged before it is
 // parsed and a message before its handler runs, so a new message type has a limit
-// without any code of its own. journal/viewer-budgets.md explains the values.
+// without any code of its own. journal/decisions/viewer-budgets.md explains the values.
 package budget
 
 import (

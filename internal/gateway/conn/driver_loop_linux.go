@@ -46,8 +46,8 @@ const (
 // Waking an idle core costs several times more than handling a frame, so this way
 // one wake-up, and one batch per shard, serve all the frames of a tick. Under load,
 // a pacing.PollSchedule replaces the tick. With no traffic
-// it waits for an event and reacts at once. See journal/gateway-io.md and
-// journal/gateway-cache-misses.md.
+// it waits for an event and reacts at once. See journal/decisions/gateway-io.md and
+// journal/decisions/gateway-cache-misses.md.
 type loopDriver struct {
 	hub     *hub.Hub
 	tick    time.Duration

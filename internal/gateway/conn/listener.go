@@ -46,7 +46,7 @@ func computeConnectionLimit(configuredLimit, fileLimit int) int {
 }
 
 // limitListener admits connections to the public address, and decides when each may
-// start its handshake. See journal/viewer-budgets.md.
+// start its handshake. See journal/decisions/viewer-budgets.md.
 type limitListener struct {
 	net.Listener
 	metrics *telemetry.Metrics

@@ -73,7 +73,7 @@ func (w *worker) supervise(ctx context.Context) error {
 func (w *worker) runProcess(ctx context.Context) error {
 	process := exec.CommandContext(ctx, w.command[0], w.command[1:]...)
 	process.Args, process.ExtraFiles = append(process.Args, strconv.Itoa(w.index)), w.acceptors.ListFiles()
-	// One thread for each process costs the fewest wake-ups; see journal/gateway-io.md.
+	// One thread for each process costs the fewest wake-ups; see journal/decisions/gateway-io.md.
 	process.Env, process.Stderr = append(os.Environ(), "GOMAXPROCS=1"), os.Stderr
 	input, inputErr := process.StdinPipe()
 	output, outputErr := process.StdoutPipe()

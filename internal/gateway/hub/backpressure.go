@@ -12,7 +12,7 @@ import (
 // A quiet connection retransmits after 200 ms, and learns of a queue only from the acknowledgement. Behind a
 // queue of many seconds, it so sends each frame about seven times, and the viewer acknowledges every copy.
 // A client sends nothing while it awaits a reply. So a gateway postpones its output until the queue has drained,
-// and then releases it at a rate that the network carries. See journal/K17-long-packet-queue.md.
+// and then releases it at a rate that the network carries. See journal/bugs/K17-long-packet-queue.md.
 const (
 	// A stall starts in a saturated network once no probe has been answered within longQueueDelay for stallTime, and
 	// ends with an answer within SweepPeriod. Behind a shorter queue, the copies cost less than the postponement.

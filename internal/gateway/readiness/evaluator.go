@@ -1,6 +1,6 @@
 // Package readiness decides when a gateway leaves its viewers to the other hosts. A gateway
 // cannot tell its own failure from one that all hosts share, so it asks the others, and
-// withdraws only if one of them does better. See journal/gateway-health.md.
+// withdraws only if one of them does better. See journal/decisions/gateway-health.md.
 package readiness
 
 import (

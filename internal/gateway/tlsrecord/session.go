@@ -5,7 +5,7 @@
 // through a chain of pointers, each a cache miss on a connection that is used every
 // few seconds. A [Session] holds only the keys, works in the caller's buffers and
 // performs no I/O. [Conn] is a net.Conn over a Session. All cryptographic primitives
-// are those of the Go project. See journal/gateway-record-layer.md.
+// are those of the Go project. See journal/decisions/gateway-record-layer.md.
 package tlsrecord
 
 import (

@@ -40,7 +40,7 @@ const (
 	// setUpStallTimeout ends the wait for the initial pairs if no more form. The
 	// shortfall then shows in the report's load fractions.
 	setUpStallTimeout = 5 * time.Second
-	// gcPercent makes a generator need about 4 GiB for each core (journal/generator-cost.md).
+	// gcPercent makes a generator need about 4 GiB for each core (journal/decisions/generator-cost.md).
 	gcPercent = 100
 )
 

@@ -20,7 +20,7 @@ const (
 )
 
 // eventLoop runs posted events, and the ticks of the viewers, on one goroutine.
-// journal/load-generator.md compares it with a timer for each viewer.
+// journal/decisions/load-generator.md compares it with a timer for each viewer.
 type eventLoop struct {
 	recorder *measure.Recorder
 	stopping chan struct{}

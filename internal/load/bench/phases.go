@@ -11,7 +11,7 @@ import (
 )
 
 // phaseSpreader spreads the periodic frames of the initial viewers, who pair together,
-// evenly over one period. journal/generator-cost.md has the designs that did not.
+// evenly over one period. journal/decisions/generator-cost.md has the designs that did not.
 type phaseSpreader struct {
 	viewers   []*viewer
 	start     time.Time

@@ -21,7 +21,7 @@ func (c *Cluster) resolveCopyDirectory(broker config.Identity) string {
 
 // CopyDisk saves a broker's disk of one instant, for RestoreDisk. Most of it is saved
 // while the broker runs. The broker is then suspended for what has changed, so that
-// the copy of a large disk is no fault of its own. See journal/catch-up.md.
+// the copy of a large disk is no fault of its own. See journal/decisions/catch-up.md.
 func (c *Cluster) CopyDisk(broker config.Identity) (err error) {
 	copier := diskCopier{source: c.Config.DataDirectory(broker.ID), destination: c.resolveCopyDirectory(broker), copiedAt: map[string]time.Time{}}
 	if err := os.RemoveAll(copier.destination); err != nil {

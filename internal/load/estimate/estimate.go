@@ -13,7 +13,7 @@ import (
 )
 
 // MaxErrorPoints is the largest difference between the model's offload and that of sim
-// on the audiences of journal/offload-model.md, in percentage points.
+// on the audiences of journal/decisions/offload-model.md, in percentage points.
 const MaxErrorPoints = 8
 
 // uploadingShares are the fractions of uploading viewers that an Estimate compares.

@@ -21,7 +21,7 @@ const (
 	// startTime is the play time that comes from the origin after a start or a seek.
 	startTime = 5
 	// efficiency is the part of an ideal flow that pairs carry. It is assumed, and checked against sim;
-	// see journal/offload-model.md.
+	// see journal/decisions/offload-model.md.
 	efficiency = 0.95
 	// These follow package seed and the tracker. A swarm is seeded while its unmet
 	// demand exceeds minShortage per second of the title, by uploaders with

@@ -64,7 +64,7 @@ var ErrUndefinedImport = errors.New("no multivariant playlist defines the import
 var variablePattern = regexp.MustCompile(`\{\$[A-Za-z0-9_-]+\}`)
 
 // hlsParser walks the lines with the library's attribute parsers. The library's
-// playlist types refuse or drop much that players accept (journal/hls-playlists.md).
+// playlist types refuse or drop much that players accept (journal/decisions/hls-playlists.md).
 type hlsParser struct {
 	*Document
 	environment Environment

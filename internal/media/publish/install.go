@@ -140,7 +140,7 @@ func forEachPath(ctx context.Context, paths []string, operation func(path string
 }
 
 // copyFiles syncs the files only after it has written them all, so that one commit
-// of the file system's journal covers many (journal/dash-and-delivery-chains.md).
+// of the file system's journal covers many (journal/decisions/dash-and-delivery-chains.md).
 func (p *Publication) copyFiles(ctx context.Context, paths []string, directory string, reportProgress func(byteCount int64)) error {
 	var progressMutex sync.Mutex
 	err := forEachPath(ctx, paths, func(path string) error {

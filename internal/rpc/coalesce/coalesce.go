@@ -1,7 +1,7 @@
 // Package coalesce sends the records of one large TLS write in few system calls.
 //
 // Package crypto/tls writes each record of at most 16 KiB by itself, and the
-// first of them wakes the receiver too early. journal/broker-throughput.md has
+// first of them wakes the receiver too early. journal/decisions/broker-throughput.md has
 // the gain.
 package coalesce
 

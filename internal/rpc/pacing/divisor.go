@@ -13,7 +13,7 @@ const (
 // FindWindowDivisor returns the number of parts into which a cluster with processCount gateway
 // processes divides its batch window. Shorter windows serve joiners sooner, tolerate clocks
 // that disagree, and spread the packets of the SlowLane, whose period stays the same. See
-// journal/two-lanes.md.
+// journal/decisions/two-lanes.md.
 func FindWindowDivisor(processCount int) int {
 	divisor := MaxWindowDivisor
 	for divisor > 1 && divisor*processesPerWindow > processCount {

@@ -4,7 +4,7 @@
 // load, all processes therefore act once per window, at the same multiples of
 // the window in wall time: each router writes once to each broker, and the
 // brokers' entries share frames and syncs. Clocks that disagree cost CPU time
-// and at most one window of latency, and nothing else. journal/batch-windows.md
+// and at most one window of latency, and nothing else. journal/decisions/batch-windows.md
 // has the measurements.
 package pacing
 
@@ -51,7 +51,7 @@ func (p *Pacer) SetRouterWindows(windows Windows) {
 
 // NewBrokerPacer returns the pacer of a broker's rounds. A round follows the
 // routers' writes by enough to include those of a busy gateway. Batches that miss
-// it cause another round, at most half a batch window later. See journal/broker-rounds.md.
+// it cause another round, at most half a batch window later. See journal/decisions/broker-rounds.md.
 func NewBrokerPacer(window time.Duration) (p Pacer) {
 	p.SetBrokerWindows(Windows{BatchWindow: window})
 	return p

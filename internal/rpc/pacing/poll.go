@@ -26,7 +26,7 @@ type PollState struct {
 // PollSchedule times the polls of a gateway under load. In each window, it reads the viewers
 // once, just before the router's writes, and the brokers once, when their round has
 // usually ended. Without joiners, it uses only the last window of each period of the
-// SlowLane. It is not safe for concurrent use. See journal/window-schedule.md.
+// SlowLane. It is not safe for concurrent use. See journal/decisions/window-schedule.md.
 type PollSchedule struct {
 	// replyOffset is the time, from the start of a window, of the first poll for replies.
 	replyOffset time.Duration

@@ -7,7 +7,7 @@ const SlowWindowCount = 2
 
 // SlowLane times the requests that no joiner waits for. They leave once in each period,
 // which divides their fixed costs. The zero value is always due. It is not safe for
-// concurrent use. See journal/two-lanes.md.
+// concurrent use. See journal/decisions/two-lanes.md.
 type SlowLane struct {
 	Windows Windows
 	// dueAt is the end of the first period for which nothing has been sent.

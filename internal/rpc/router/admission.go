@@ -11,7 +11,7 @@ import (
 
 // Sockets, the network and the replicated log all serve in order of arrival. With Options.ShedLoad,
 // excess load therefore waits in the router, the last queue in which a joiner can pass it.
-// journal/broker-overload.md has the measurements.
+// journal/decisions/broker-overload.md has the measurements.
 const (
 	// precedenceReserveBytes is the part of the limit of flightPrecedence that never falls: about 100 joins.
 	precedenceReserveBytes = 32 << 10

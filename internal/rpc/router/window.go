@@ -89,7 +89,7 @@ func (r *Router) FlushWith(options FlushOptions) {
 	}
 	r.sendScheduled = true
 	// A joiner's search is then answered in time for its Open to join the window. Sending
-	// each search at once costs both processes a wake-up; see journal/first-open.md.
+	// each search at once costs both processes a wake-up; see journal/decisions/first-open.md.
 	for _, l := range r.links {
 		if l.tracker != nil && l.tracker.urgent {
 			l.tracker.dispatchLocked(true)

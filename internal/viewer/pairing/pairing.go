@@ -11,7 +11,7 @@
 //   - Standby pairs are connected and funded ahead of need, all in one frame, and
 //     replace a lost uploader at once.
 //
-// The package has no goroutine, timer or lock. journal/neighbour-pairing.md has the
+// The package has no goroutine, timer or lock. journal/decisions/neighbour-pairing.md has the
 // measurements behind its constants.
 package pairing
 

@@ -2,7 +2,7 @@
 //
 // The kernel wakes a process on whichever CPU is idle, where nothing of it is cached.
 // Processes of one program that share a few CPUs keep its code and tables in their
-// caches. journal/join-cost.md has the gain.
+// caches. journal/decisions/join-cost.md has the gain.
 package affinity
 
 import "time"

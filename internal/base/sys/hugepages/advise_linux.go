@@ -23,8 +23,8 @@ const (
 // AdviseHeap lets the kernel back the heap with huge pages on systems that
 // enable them only on request, which the Go runtime never makes. Services and
 // load generators read their heaps at random, and with small pages each read is a
-// TLB miss. journal/broker-throughput.md, journal/gateway-cache-misses.md and
-// journal/load-generator.md have the gains.
+// TLB miss. journal/decisions/broker-throughput.md, journal/decisions/gateway-cache-misses.md and
+// journal/decisions/load-generator.md have the gains.
 //
 // It grows the heap by a range that is mostly never touched, marks the range, and
 // frees it. The mark stays with the addresses, which later allocations reuse.

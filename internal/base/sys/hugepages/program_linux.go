@@ -11,7 +11,7 @@ import (
 // CollapseProgram asks the kernel to map the executable's code and constants with
 // huge pages, which all its processes share. Code that runs rarely, such as a TLS
 // handshake, otherwise misses the TLB on each page. It fails before Linux 6.1 and on
-// some file systems. journal/gateway-cache-misses.md has the gain.
+// some file systems. journal/decisions/gateway-cache-misses.md has the gain.
 func CollapseProgram() error {
 	executable, err := os.Executable()
 	if err != nil {

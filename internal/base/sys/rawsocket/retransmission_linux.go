@@ -11,7 +11,7 @@ const (
 	tcpRTOMaxMillis = 44
 	// MinRetransmissionLimit is the limit on the retransmission timeout until TCP has measured a queue.
 	// A lower one multiplies the packets behind a long queue, and a higher one lets a connection
-	// stall for minutes after heavy loss. See journal/K17-long-packet-queue.md.
+	// stall for minutes after heavy loss. See journal/bugs/K17-long-packet-queue.md.
 	MinRetransmissionLimit = 16 * time.Second
 	// maxRetransmissionLimit is the kernel's default and its maximum.
 	maxRetransmissionLimit = 120 * time.Second

@@ -4,7 +4,7 @@
 // After each system call that follows an idle period, the Go runtime's monitor
 // thread polls every 20 µs for as long as the process is busy. For a service that
 // works in short bursts, those wake-ups are a sixth of all CPU time. See
-// journal/gateway-io.md.
+// journal/decisions/gateway-io.md.
 package timerslack
 
 import "time"

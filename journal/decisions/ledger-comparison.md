@@ -1,6 +1,6 @@
 # The ledger against PostgreSQL and TigerBeetle: every run
 
-These are the runs of release 0.2.0 (commit c3204ff) behind the ranges in [the manual](../docs/ledger-benchmark.md), which gives the method.
+These are the runs of release 0.2.0 (commit c3204ff) behind the ranges in [the manual](../../docs/ledger-benchmark.md), which gives the method.
 
 ## Throughput
 

@@ -6,6 +6,6 @@
 
 **Cause.** `recordSettlement` reduces every expiring deposit, also one that is later than the chain.
 
-**Fix.** The ledger [counts tokens at their chain's open](tokens-count-at-the-open.md). A gift is then used only by later chains.
+**Fix.** The ledger [counts tokens at their chain's open](../decisions/tokens-count-at-the-open.md). A gift is then used only by later chains.
 
 **Test.** `TestTokensFromBeforeAGiftDoNotUseIt`.

@@ -38,4 +38,4 @@ The page logs in before it has a play position, so its first join does not share
 
 A browser fails a WebSocket whose subprotocols a proxy has dropped, and gives no reason. Alternating between both forms can fall into step with a list of two addresses,
 so after any failed open a page omits the subprotocols for good. Omitting them always would also keep the token out of Caddy's log, where version 2.6 writes it,
-but costs every page a round trip. The manual gave a log filter instead, until [K33](K33-token-in-the-subprotocol.md) removed the subprotocols from both clients.
+but costs every page a round trip. The manual gave a log filter instead, until [K33](../bugs/K33-token-in-the-subprotocol.md) removed the subprotocols from both clients.

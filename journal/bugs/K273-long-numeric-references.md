@@ -2,7 +2,7 @@
 
 **Found by** a tester, which is a model, on real processes. Release 0.4.0 has it too. One account got the references 2027010900000001 to 2027010900000020. Those that end in 0 were refused with `conflict`.
 
-**Cause.** A spreadsheet keeps 15 digits, so 2027010900000009 can come back as 2027010900000010. The ledger [refuses that pair](deposit-files.md) within an account, since it would credit one deposit twice.
+**Cause.** A spreadsheet keeps 15 digits, so 2027010900000009 can come back as 2027010900000010. The ledger [refuses that pair](../decisions/deposit-files.md) within an account, since it would credit one deposit twice.
 
 **Open, and no complete fix exists.** A new deposit with the second number and the rounded copy of the first can be the same request, byte for byte, so both get the same answer. A refusal is reported and can be repeated under
 another reference, whereas a second credit is silent. Exempting callers that send JSON would not do, because `deposit --csv` and any billing program that reads a saved file send JSON too.

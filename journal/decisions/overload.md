@@ -41,7 +41,7 @@ that were observed, so it may have gained nothing. With the short queue, 99% too
 | Serve handshakes newest first, always | At set-up, the last of 24,000 viewers connected after 86 s, and nearly all others within 30 s. A queue under 1 s is now served in order |
 | Exempt only proven balancers from the SYN filter | Not built. A TCP health check that ends with a reset never reaches `accept` |
 | HAProxy with the kernel's default retransmission delays | After a cut, opens and redemptions had a p99 of 18 s, against 188 ms without the proxy |
-| [Start a shard's limit at 64 KiB](../experiments/initiallimit/README.md) | First commitments in a 5 s burst: p99 5.3 to 2.0 s short of bandwidth, 1.5 to 1.2 s short of CPU. Still a miss, and a healthy shard then refuses bursts |
+| [Start a shard's limit at 64 KiB](../../experiments/initiallimit/README.md) | First commitments in a 5 s burst: p99 5.3 to 2.0 s short of bandwidth, 1.5 to 1.2 s short of CPU. Still a miss, and a healthy shard then refuses bursts |
 
 ## Wrong guesses about the rig
 
@@ -79,7 +79,7 @@ from its last rule, which was a `set-var`. Two options were not built. An agent 
 
 ## The handshake pacer
 
-[The pacer](../experiments/handshakepacer/README.md) was built for a crowd behind few addresses, on a host whose CPU goes to other programs. The join scenario with 40 source addresses is that case. Each pair ran side by side on a shared host.
+[The pacer](../../experiments/handshakepacer/README.md) was built for a crowd behind few addresses, on a host whose CPU goes to other programs. The join scenario with 40 source addresses is that case. Each pair ran side by side on a shared host.
 
 | 540 joins a second: admitted, and the redemptions' p99 | With the pacer | Without |
 | --- | --- | --- |
@@ -126,7 +126,7 @@ affect every service on the host, and the goal is met without them.
 
 ## What remains
 
-[The documentation](../docs/overload.md#tests) has the final figures.
+[The documentation](../../docs/overload.md#tests) has the final figures.
 
 - Behind a proxy and a queue of 2 s, the margin is 2 to 10 s.
 - Behind nginx and a queue of 0.1 s, some redemptions waited for minutes. That was not traced.

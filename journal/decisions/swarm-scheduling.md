@@ -80,7 +80,7 @@ chunk 0.
 ## Runs of commit c3204ff
 
 `chunkpay sim` runs one peer per viewer, with real sockets and hashing, a 50 Mbit/s downlink and a 40 ms round trip. It needs about one
-core for every 150 viewers; a shortage of CPU shows as rebuffering. [Benchmarks](../docs/benchmarks.md) defines the figures.
+core for every 150 viewers; a shortage of CPU shows as rebuffering. [Benchmarks](../../docs/benchmarks.md) defines the figures.
 
 On an otherwise idle 32-core AMD EPYC virtual machine, with `chunkpay sim WORKLOAD --scale 0.001 --seed N` for seeds 1, 2 and 3
 (about 2,000 viewers). No run had a violation.

@@ -12,7 +12,7 @@ fails. Neither WebSocket nor `fetch` lets a page choose or exclude an address, o
 path or the query does not change the address. The hung host cannot help, since none of its processes runs.
 
 **What remains.** No change to the page can fix this. A balancer avoids it, and so does a second name in `gatewayUrl` or in the directory; with
-distinct addresses there, the tester's page moved in 3 s. [Deployment](../docs/deployment.md#load-balancers) gives both. Playback continues from the
+distinct addresses there, the tester's page moved in 3 s. [Deployment](../../docs/deployment.md#load-balancers) gives both. Playback continues from the
 origin meanwhile, and earnings stay in the wallet.
 
 **Test.** "expected failure, K19" in `web/test/loading.test.js` hangs the IPv6 address of `localhost`, and is skipped on a host without one.

@@ -20,7 +20,7 @@ amount, so that amount counted as used twice. Shortfalls are now entered after a
 A tester of the fix, which is a model, found that it made a later expiring gift permanent: the tokens were the correction's shortfall, and also lowered the gift. They now count once.
 
 **Final fix.** That tester also showed two cases in which a later deposit still paid. The chain may hold earnings beside the corrected deposit, and the correction then takes their refund. Or a second correction has made
-all chains earlier. The ledger now [counts tokens at their chain's open](tokens-count-at-the-open.md), which replaces the tags and the limit.
+all chains earlier. The ledger now [counts tokens at their chain's open](../decisions/tokens-count-at-the-open.md), which replaces the tags and the limit.
 See `TestCorrectionTakesNoRefundOfEarningsAfterALaterDeposit` and `TestFirstOfTwoWaitingCorrectionsTakesNoRefundOfALaterChain`.
 
 **Tests.** `TestGiftAfterAWaitingCorrectionStillExpires`, `TestWaitingCorrectionTakesNoLaterDeposit`, for each class and with a later chain, and `TestSecondCorrectionAwaitsTheChainOfALaterDeposit`.

@@ -27,7 +27,7 @@ Both allowances have since been narrowed.
 | Allowance | Before | Now |
 | --- | --- | --- |
 | Corrections and chargebacks may take less than the disputable deposits | By any shortfall of a deposit from before version 4 | Only by the shortfall of a top-up that four more followed before version 4, which is the case that the manual states. A deposit of version 4 must report no shortfall |
-| A later chain may spend earnings | All its tokens | No chain is exempt, since [tokens count at the open](tokens-count-at-the-open.md) |
+| A later chain may spend earnings | All its tokens | No chain is exempt, since [tokens count at the open](../decisions/tokens-count-at-the-open.md) |
 | Corrections and chargebacks may take more than the deposits | Without a limit after a chargeback before version 3, and by every exchange of classes after one at version 3 | Only by what an earlier version has itself exchanged, or has both corrected and charged back |
 
 The last allowance cannot go entirely. Releases 0.2 to 0.4 do take those amounts, and their logs must replay to the same state. It is 0 for an account without a chargeback before version 4.

@@ -18,7 +18,7 @@ the model's by a part of the chargebacks that only falls and never exceeds the e
 The reported `pending` is no bound, because the reply may come from the broker's own retry.
 
 **Across classes.** A tester of this fix, which is a model, showed the same exchange across classes. If the deposit is spent and the other class is in escrow, the chargeback records debt, which a deposit of
-either class repays before the refund. The ledger now [counts tokens at their chain's open](tokens-count-at-the-open.md), and a chargeback waits for the escrow of both classes.
+either class repays before the refund. The ledger now [counts tokens at their chain's open](../decisions/tokens-count-at-the-open.md), and a chargeback waits for the escrow of both classes.
 See `TestChargebackOfAllowanceExchangesNoLaterTopUpForCashInEscrow`.
 
 **Tests.** `TestChargebackOfCashInEscrowTakesAllowanceOnlyForRedeemedTokens` and `TestAllowanceAfterAChargebackOfEscrowedCashStaysAllowance`.

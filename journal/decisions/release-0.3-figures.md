@@ -2,7 +2,7 @@
 
 ## The swarm
 
-These are runs of [`chunkpay sim`](../docs/benchmarks.md) at `--scale 0.001`, about 2,000 viewers, on a shared 32-core AMD EPYC virtual machine, one run each.
+These are runs of [`chunkpay sim`](../../docs/benchmarks.md) at `--scale 0.001`, about 2,000 viewers, on a shared 32-core AMD EPYC virtual machine, one run each.
 Figures in brackets are those of commit c3204ff. A viewer costs 0.5% of a core, and a shortage of CPU shows as rebuffering.
 
 | Workload | Peer share | Upload bound | Uploads paid for | Frames per viewer-second | Pairs relayed |
@@ -12,7 +12,7 @@ Figures in brackets are those of commit c3204ff. A viewer costs 0.5% of a core, 
 | `cheaters.json` | 90.9% (91.2%) | 100% | 99.43% | 0.20 (0.28) | 43% |
 | `realistic.json`, 300 s, without linger | 51.9% (48.1%) | 55.6% | 99.94% | 0.10 (0.20) | 10% |
 
-Start-up p95 was 0.3 s, and rebuffering at most 0.01%. In `realistic.json`, 31% of viewers upload, all of those [seed](../docs/seeding.md), and the flags
+Start-up p95 was 0.3 s, and rebuffering at most 0.01%. In `realistic.json`, 31% of viewers upload, all of those [seed](../../docs/seeding.md), and the flags
 were `--unreachable-pairs 0.2 --connect-delay 700ms`. With linger, its offload over 840 s, net of seeding and waste, was 56.3%, 55.1% and 58.5%. The whole
 1,200 s gave 55.1%, 55.8% and 55.0%, on a host so short of CPU that start-up p95 reached 2.3 s and rebuffering 1.5%. `sim` takes each
 uploader's spare rate as given, whereas a real link yields 77 to 87% of its capacity. With the same peering, `bench` counts only 0.042 frames for the finale, so its

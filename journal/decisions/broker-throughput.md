@@ -71,5 +71,5 @@ Direct I/O was not tried. It could save about 5% across the log, the feed and sn
 
 ## Result
 
-[The ledger benchmark](../docs/ledger-benchmark.md) has the figures. An operation now costs about 5 µs: applying 25%, sockets and TLS 20%,
+[The ledger benchmark](../../docs/ledger-benchmark.md) has the figures. An operation now costs about 5 µs: applying 25%, sockets and TLS 20%,
 verifying and building the entry 17%, signing and replying 14%, and the log, the feed and snapshots 4% each.

@@ -4,7 +4,7 @@
 
 **Symptom.** 10,000 expiring deposits of one account stalled its shard for 4 s.
 
-**Cause.** Each deposit and each expiry visited all of the account's lots. With open chains, each expiry would also have replayed the account's [timeline](tokens-count-at-the-open.md).
+**Cause.** Each deposit and each expiry visited all of the account's lots. With open chains, each expiry would also have replayed the account's [timeline](../decisions/tokens-count-at-the-open.md).
 
 **Fix.** At version 4, an expiry takes its own lot, which is the first of the list, and a timeline is replayed once for all expiries of an operation. A deposit only looks for its position in the list.
 

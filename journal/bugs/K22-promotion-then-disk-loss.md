@@ -1,6 +1,6 @@
 # K22: no leader after the leader's disk is lost just after a promotion
 
-**Found by** the [simulation](simulation.md), and reproduced on real processes by a tester (a model).
+**Found by** the [simulation](../decisions/simulation.md), and reproduced on real processes by a tester (a model).
 
 **Cause.** The promotion has committed, but only the leader knew that. The other voter still counts the old membership, of which it is one of two, and ignores the vote of the promoted replica. Both hold every entry.
 

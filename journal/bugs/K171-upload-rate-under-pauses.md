@@ -1,6 +1,6 @@
 # K171: an uploader that is short of processor time misses two speed goals
 
-Found by a review (a model) of [loosened tests](K93-loosened-fault-tests.md). It is not fixed: it costs only speed, and the controller's constants [trade one goal for another](upload-rate.md#scheduling-delay).
+Found by a review (a model) of [loosened tests](K93-loosened-fault-tests.md). It is not fixed: it costs only speed, and the controller's constants [trade one goal for another](../decisions/upload-rate.md#scheduling-delay).
 
 | Goal | Case in the model of `peer/uplink_test.go` | Result |
 | --- | --- | --- |

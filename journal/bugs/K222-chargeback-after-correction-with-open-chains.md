@@ -6,6 +6,6 @@
 
 **Cause.** The chargeback replays the history without its deposit, and has no record of what was in escrow at the correction. In the replay, the correction takes the other deposit, so the tokens become unpaid use.
 
-**Fix.** The ledger [counts tokens at their chain's open](tokens-count-at-the-open.md). The tokens then precede the correction in the replay too.
+**Fix.** The ledger [counts tokens at their chain's open](../decisions/tokens-count-at-the-open.md). The tokens then precede the correction in the replay too.
 
 **Test.** `TestChargebackOfACorrectedDepositLeavesNoDebtWithOpenChains`.

@@ -4,7 +4,7 @@
 
 Since commit c3204ff the ledger has gained client-named sessions, first opens, retirements, purchases, replicated windows, a version
 gate, corrections, statements and references on disk. The history checker sent only the corrections. A model that had written none of
-this code read it against P1 to P9 of [promises.md](../docs/promises.md), extended the checker, and ran it with new seeds.
+this code read it against P1 to P9 of [promises.md](../../docs/promises.md), extended the checker, and ran it with new seeds.
 
 ## Faults of the system
 
@@ -210,7 +210,7 @@ A model that had written none of these changes compared each test with its prede
 | On a simulated clock: the spending limit | It no longer played on after the limit, so a later purchase would have passed. Restored |
 | Playback tests use the default uplink | Stricter. The test of standby slots follows the initial rate, with 3 slots instead of 5 |
 | Two earning tabs have a swarm each | The same assertions. Two tabs of one account in one swarm are no longer tested in a browser |
-| The native peer changes its rendition before it downloads from a page | The same assertions. It avoids the [documented](../docs/pairing.md) wait for the periodic frame |
+| The native peer changes its rendition before it downloads from a page | The same assertions. It avoids the [documented](../../docs/pairing.md) wait for the periodic frame |
 | A page restores the buffer limit that hls.js halves | Set-up only |
 | The authorization test repeats a request with an unknown outcome | As strict: the final code is still compared |
 | The status figures' test follows the progress log | A change of that log's text would have dropped the pause silently. It now fails |
@@ -252,7 +252,7 @@ Another run had 200 native clients on two hosts behind `deploy/haproxy.cfg`. The
 | Both are paused for 8 s, and one again 5 s later | **98 reads had no reply in 100 s** | Not run; the client is the same |
 | The same, with a timely reply in between | 3.1 s | **16.4**, 3.2 s |
 
-The third row misses the goal of 6 s: a late reply suspends speculative dials for 77 to 307 s, which protects a congested network. [The manual](../docs/monitoring.md#able-to-serve) now says so.
+The third row misses the goal of 6 s: a late reply suspends speculative dials for 77 to 307 s, which protects a congested network. [The manual](../../docs/monitoring.md#able-to-serve) now says so.
 The 16.4 s probably belong to a client that had just moved, which was not confirmed.
 
 | Changed test | Verdict |

@@ -1,6 +1,6 @@
 # K274: Many chargebacks of one account with an open chain stalled its shard
 
-**Found by** a tester, which is a model, on real processes. It came with [counting tokens at the open](tokens-count-at-the-open.md), and was never released.
+**Found by** a tester, which is a model, on real processes. It came with [counting tokens at the open](../decisions/tokens-count-at-the-open.md), and was never released.
 
 **Symptom.** An account had 1,000 disputable deposits and one open chain. Their chargebacks took 23 to 35 s, during which the shard's other accounts got 503 and 504. Each later redemption of that account took about 12 ms, so it could keep the shard down.
 

@@ -49,7 +49,7 @@ the median second had a redemption p99 of 84 to 87 ms.
 
 ## Real machines
 
-One run each, [from several hosts](../docs/benchmarks.md#several-hosts). Each gateway has a host of 2 cores, and each generator host has 4. These hosts
+One run each, [from several hosts](../../docs/benchmarks.md#several-hosts). Each gateway has a host of 2 cores, and each generator host has 4. These hosts
 carry their traffic through a user-space tunnel that costs several times as much as a gateway, so the goal of 64 provisioned
 cores could not be tested.
 

@@ -1,6 +1,6 @@
 # K255: Beyond 256 billing operations, earnings paid both a chain and an invoice
 
-**Found by** a tester, which is a model, on real processes. It came with [counting tokens at the open](tokens-count-at-the-open.md), and was never released.
+**Found by** a tester, which is a model, on real processes. It came with [counting tokens at the open](../decisions/tokens-count-at-the-open.md), and was never released.
 
 **Symptom.** Earnings of 900 were in escrow during a mistaken deposit, 254 other deposits, its correction and two more deposits. An invoice then received 900 of deposited cash.
 

@@ -12,10 +12,10 @@
 ## Fix
 
 Each local repair of the two lists that the finds suggested had a counterexample. Ledger version 4 therefore stores what the rule needs: one list of the billing operations of each
-class, with the use between them. A chargeback replays it without its deposit, as [the manual](../docs/finance.md#chargebacks-and-corrections) describes. Use is the fall of the deposits from one
+class, with the use between them. A chargeback replays it without its deposit, as [the manual](../../docs/finance.md#chargebacks-and-corrections) describes. Use is the fall of the deposits from one
 operation to the next, so payments do not touch the list. The lists of version 3 no longer grow, and give a lower bound for deposits from before the upgrade.
 
-At first, a chain that was opened while a lot waited got a tag in three spare bits of its escrow record, so that its tokens spared the lot. The ledger now [counts tokens at their chain's open](tokens-count-at-the-open.md) instead.
+At first, a chain that was opened while a lot waited got a tag in three spare bits of its escrow record, so that its tokens spared the lot. The ledger now [counts tokens at their chain's open](../decisions/tokens-count-at-the-open.md) instead.
 
 ## Failed attempts
 

@@ -2,7 +2,7 @@
 
 Known from simulations and a review by a model. It is not fixed.
 
-**How it shows.** Uploaders that end each pair after the 8 chunks of a good report got 95% of first chains in one run of `sim` ([matching on evidence](matching-on-evidence.md)). Colluding accounts
+**How it shows.** Uploaders that end each pair after the 8 chunks of a good report got 95% of first chains in one run of `sim` ([matching on evidence](../decisions/matching-on-evidence.md)). Colluding accounts
 can have an honest uploader listed as a suspect, or report enough traffic to push small titles out of `savings`.
 
 **Why there is no fix.** The service sees reports and tokens, and never a chunk. Accounts cost nothing, and two that collude can produce every message of an honest pair, so no rule on those messages separates them.

@@ -7,6 +7,6 @@ The account gains promo only, and at most what was in escrow at the first date.
 
 **Cause.** An account has one tag for later chains. The second expiry must wait for the later chain, so it clears that tag for both.
 
-**Fix.** The ledger [counts tokens at their chain's open](tokens-count-at-the-open.md). Each expiry sees exactly the chains before its date.
+**Fix.** The ledger [counts tokens at their chain's open](../decisions/tokens-count-at-the-open.md). Each expiry sees exactly the chains before its date.
 
 **Test.** `TestSecondExpiryLetsNoExpiredPromoPayForALaterChain`.

@@ -1,6 +1,6 @@
 # K93: fault tests were loosened after failures
 
-**Found by** a review (a model), partly from the lists in [the promise check](promise-check.md).
+**Found by** a review (a model), partly from the lists in [the promise check](../decisions/promise-check.md).
 
 | Test | Loosened to | State |
 | --- | --- | --- |

@@ -4,7 +4,7 @@
 host caused it.
 
 **Method.** Each workload ran beside a control with the same seed and no events, on four reserved cores, and I read the stall time of each
-second from the report's `measurements`. [docs/swarm.md](../docs/swarm.md) has the totals. The two outage runs at scale 0.0002 used a build
+second from the report's `measurements`. [docs/swarm.md](../../docs/swarm.md) has the totals. The two outage runs at scale 0.0002 used a build
 from an hour before their controls, with the stricter test of a source's delay ([players-that-read-ahead.md](players-that-read-ahead.md)).
 
 **Result.** Rebuffering follows the generator's lag and not the faults. The worst undisturbed run was a control (0.071%), with 98% of its
