@@ -21,6 +21,7 @@ import (
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/base/httpserver"
+	"github.com/novellastream/chunkpay/internal/base/localpath"
 	"github.com/novellastream/chunkpay/internal/viewer/watch"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/payword"
@@ -124,6 +125,9 @@ type Session struct {
 func Start(config *Config, login Login) (*Session, error) {
 	if config == nil || login == nil || config.Account == "" || config.StateDirectory == "" || config.CacheDirectory == "" {
 		return nil, errors.New("config, login, and the fields Account, StateDirectory and CacheDirectory are required")
+	}
+	if err := errors.Join(localpath.Check(config.StateDirectory), localpath.Check(config.CacheDirectory)); err != nil {
+		return nil, fmt.Errorf("StateDirectory or CacheDirectory: %w", err)
 	}
 	s := &Session{config: *config, settings: *NewSettings(), cancelOpen: func() {}}
 	var err error

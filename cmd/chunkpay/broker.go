@@ -33,7 +33,7 @@ func newBrokerCommand() *cobra.Command {
 		},
 	}
 	command.Flags().Uint16Var(&options.ID, "id", 1, "ID of the broker in chunkpay.toml")
-	command.Flags().StringVar(&options.DataDirectory, "data", "", "data directory (default: data/broker-ID in the cluster directory)")
+	command.Flags().StringVar(&options.DataDirectory, "data", "", "data `directory` (default: data/broker-ID in the cluster directory)")
 	command.AddCommand(newBrokerAddCommand(), newBrokerDrainCommand(), newBrokerRemoveCommand(), newBrokerOverrideCommand())
 	return command
 }

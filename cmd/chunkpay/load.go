@@ -44,11 +44,11 @@ func newLoadCommand(driver harness.Definition, short, example string) *cobra.Com
 	flags.IntVar(&options.AccountCount, "accounts", 0, "add idle funded accounts up to this total")
 	flags.IntVar(&options.Launch.GatewayCount, "gateways", 0, "gateways of the command's own cluster (0: as the audience needs)")
 	flags.IntVar(&options.Launch.ProcessesPerGateway, "gateway-processes", 0, "processes of each of those gateways (0: as the audience needs)")
-	flags.StringVar(&options.Launch.Directory, "keep-dir", "", "directory in which to keep the command's own cluster and its logs")
+	flags.StringVar(&options.Launch.Directory, "keep-dir", "", "`directory` in which to keep the command's own cluster and its logs")
 	flags.IntVar(&options.GeneratorCount, "generators", 0, "generator processes of each worker (0: as the open-file limit needs)")
 	flags.IntVar(&options.WorkerIndex, "worker-index", 0, "index of this worker, from 0")
 	flags.IntVar(&options.WorkerCount, "worker-count", 1, "workers that share the run; above 1, --dir and --start-at are required")
-	flags.StringVar(&options.ProfilePath, "cpu-profile", "", "write a CPU profile of the first generator to this file")
+	flags.StringVar(&options.ProfilePath, "cpu-profile", "", "write a CPU profile of the first generator to this `file`")
 	flags.BoolVar(&isVerbose, "verbose", false, "print every second, and the generators' debug logs")
 	addStartTimeFlag(flags, &options.StartTime)
 	addReportFlags(command)
@@ -102,7 +102,7 @@ func newLoadCommand(driver harness.Definition, short, example string) *cobra.Com
 
 // addReportFlags adds the flags that writeReport reads.
 func addReportFlags(command *cobra.Command) {
-	command.Flags().String("report", "", "write the report, as JSON, to this file")
+	command.Flags().String("report", "", "write the report, as JSON, to this `file`")
 	addJSONFlag(command)
 }
 

@@ -65,7 +65,7 @@ func newOriginCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&listenAddress, "listen", "", "address to bind (default: the origin's address in the configuration)")
-	flags.StringVar(&playerDirectory, "player-dir", "web/build/player", "directory of the built player page, which a cluster on loopback serves at /")
+	flags.StringVar(&playerDirectory, "player-dir", "web/build/player", "`directory` of the built player page, which a cluster on loopback serves at /")
 	flags.IntVar(&syntheticCount, "synthetic-titles", 0, "number of generated titles to add, for simulations")
 	flags.Uint64Var(&syntheticSeed, "synthetic-seed", 1, "seed of the generated titles")
 	flags.DurationVar(&syntheticDuration, "synthetic-duration", 45*time.Minute, "duration of each generated title")

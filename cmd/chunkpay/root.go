@@ -2,12 +2,9 @@ package main
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"math/big"
 	"os"
-	"regexp"
 	"runtime/debug"
 	"strings"
 
@@ -47,7 +44,7 @@ func newRootCommand() *cobra.Command {
 			return applyEnvironment(command)
 		},
 	}
-	root.PersistentFlags().String("dir", ".chunkpay", "cluster directory")
+	root.PersistentFlags().String("dir", ".chunkpay", "cluster `directory`")
 	root.AddGroup(
 		&cobra.Group{ID: groupCluster, Title: "Cluster:"}, &cobra.Group{ID: groupMoney, Title: "Accounts:"},
 		&cobra.Group{ID: groupVideo, Title: "Video:"}, &cobra.Group{ID: groupLoad, Title: "Load:"},
@@ -55,33 +52,8 @@ func newRootCommand() *cobra.Command {
 	for _, constructor := range commandConstructors {
 		root.AddCommand(constructor())
 	}
-	requireDecimalIntegers(root)
+	addFlagChecks(root)
 	return root
-}
-
-// decimalValue is the value of an integer flag, which by itself would read 050 as octal.
-type decimalValue struct{ pflag.Value }
-
-func (v decimalValue) Set(text string) error {
-	number, isDecimal := new(big.Int).SetString(text, 10)
-	if !isDecimal {
-		return errors.New("expected a whole number, written without separators")
-	}
-	return v.Value.Set(number.String())
-}
-
-var integerTypePattern = regexp.MustCompile(`^u?int\d*$`)
-
-// requireDecimalIntegers changes the integer flags of command and of its subcommands.
-func requireDecimalIntegers(command *cobra.Command) {
-	command.Flags().VisitAll(func(flag *pflag.Flag) {
-		if integerTypePattern.MatchString(flag.Value.Type()) {
-			flag.Value = decimalValue{flag.Value}
-		}
-	})
-	for _, subcommand := range command.Commands() {
-		requireDecimalIntegers(subcommand)
-	}
 }
 
 // releaseVersion is also that of the npm package and of the Helm chart.

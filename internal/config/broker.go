@@ -3,6 +3,8 @@ package config
 import (
 	"fmt"
 	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/localpath"
 )
 
 const maxBatchWindow = 100 * time.Millisecond
@@ -65,6 +67,9 @@ func (s *BrokerSettings) validate() error {
 	case s.AccountRequestRate < 1 || s.AccountFailureRate < 1:
 		return fmt.Errorf("broker.account_request_rate (%d) and account_failure_rate (%d) must each be at least 1",
 			s.AccountRequestRate, s.AccountFailureRate)
+	}
+	if err := localpath.Check(s.RuntimeDirectory); err != nil {
+		return fmt.Errorf("broker.runtime_directory: %w", err)
 	}
 	return nil
 }

@@ -3,9 +3,11 @@ package config
 import (
 	"context"
 	"crypto/ed25519"
+	"fmt"
 	"net/http"
 	"strings"
 
+	"github.com/novellastream/chunkpay/internal/base/localpath"
 	"github.com/novellastream/chunkpay/internal/config/auth"
 	"github.com/novellastream/chunkpay/internal/config/keystore"
 )
@@ -22,6 +24,9 @@ func (c *Cluster) LoadLoginVerifier(ctx context.Context) (*auth.Verifier, error)
 	rules := auth.Rules{Issuer: c.Login.Issuer, Audience: c.Login.Audience, SubjectClaim: c.Login.SubjectClaim, TitlesClaim: c.Login.TitlesClaim}
 	if strings.HasPrefix(c.Login.JWKS, "https://") {
 		return auth.NewVerifier(auth.FollowKeySet(ctx, http.DefaultClient, c.Login.JWKS), rules), nil
+	}
+	if localpath.Check(c.Login.JWKS) != nil {
+		return nil, fmt.Errorf("login.jwks is %q, expected a path or a URL that starts with https://", c.Login.JWKS)
 	}
 	return loadVerifier(c.ResolvePath(c.Login.JWKS), rules)
 }
