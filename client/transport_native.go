@@ -17,6 +17,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/novellastream/chunkpay/internal/base/redirect"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -208,7 +209,10 @@ func FetchDirectory(baseURL string, tlsConfig *tls.Config) DirectorySource {
 
 // FetchDirectory is like the function of that name, but connects with d.TLS and d.DialTCP.
 func (d *TLSDialer) FetchDirectory(baseURL string) DirectorySource {
-	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: d.TLS, DialContext: d.DialTCP, DisableKeepAlives: true}}
+	httpClient := &http.Client{
+		Transport:     &http.Transport{TLSClientConfig: d.TLS, DialContext: d.DialTCP, DisableKeepAlives: true},
+		CheckRedirect: redirect.RefuseDowngrade,
+	}
 	directoryURL := baseURL + protocol.BinaryDirectoryPath
 	return func(ctx context.Context) (*Directory, error) {
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, directoryURL, nil)

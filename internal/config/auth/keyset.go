@@ -14,6 +14,7 @@ import (
 
 	"github.com/golang-jwt/jwt/v5"
 
+	"github.com/novellastream/chunkpay/internal/base/redirect"
 	"github.com/novellastream/chunkpay/internal/base/reload"
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 )
@@ -51,23 +52,31 @@ type KeyState struct {
 }
 
 type fileKeySet struct {
+	path string
+	// keys holds nil while the file has no usable key.
 	keys *reload.Value[*parsedKeySet]
 }
 
 // LoadKeySet returns the key set in the file at path.
 func LoadKeySet(path string) (KeySet, error) {
+	isReload := false
 	keys, err := reload.New(func() (*parsedKeySet, error) {
 		document, err := os.ReadFile(path)
 		if err != nil {
 			return nil, err
 		}
 		keys, err := parseKeySet(document)
+		if isReload && errors.Is(err, errNoUsableKey) {
+			// After an error, reload.Value would keep the revoked keys.
+			return nil, nil
+		}
 		if err != nil {
 			return nil, fmt.Errorf("key set %s: %w", path, err)
 		}
 		return keys, nil
 	})
-	return fileKeySet{keys}, err
+	isReload = true
+	return fileKeySet{path: path, keys: keys}, err
 }
 
 func (s fileKeySet) findKey(token *jwt.Token) (any, error) { return s.keys.Get().findKey(token) }
@@ -75,7 +84,12 @@ func (s fileKeySet) findKey(token *jwt.Token) (any, error) { return s.keys.Get()
 // waitForRefresh does not wait, since reload.Value follows the file within a second.
 func (s fileKeySet) waitForRefresh() error { return nil }
 
-func (s fileKeySet) CheckLoaded() error { return nil }
+func (s fileKeySet) CheckLoaded() error {
+	if s.keys.Peek() == nil {
+		return fmt.Errorf("key set %s: %w", s.path, errNoUsableKey)
+	}
+	return nil
+}
 
 func (s fileKeySet) DescribeKeys() KeyState { return KeyState{} }
 
@@ -87,7 +101,7 @@ type remoteKeySet struct {
 	fetchRequests chan struct{}
 
 	mutex sync.Mutex
-	// keys is nil before the first successful fetch.
+	// keys is nil before the first successful fetch, and while the set has no usable key.
 	keys *parsedKeySet
 	// fetchErr is the result of the last fetch.
 	fetchErr error
@@ -98,8 +112,10 @@ type remoteKeySet struct {
 
 // FollowKeySet returns the key set at url, and refreshes it in the background until ctx ends.
 func FollowKeySet(ctx context.Context, client *http.Client, url string) KeySet {
+	httpsClient := *client
+	httpsClient.CheckRedirect = redirect.RefuseDowngrade
 	s := &remoteKeySet{
-		client: client, url: url, fetchRequests: make(chan struct{}, 1),
+		client: &httpsClient, url: url, fetchRequests: make(chan struct{}, 1),
 		fetchErr: errors.New("the first fetch has not ended"), nextFetchDone: make(chan struct{}),
 	}
 	go s.refreshPeriodically(ctx)
@@ -141,6 +157,9 @@ func (s *remoteKeySet) refreshKeys(ctx context.Context) error {
 	} else if ctx.Err() == nil && (s.fetchErr == nil || s.fetchErr.Error() != err.Error()) {
 		slog.Warn("cannot fetch the login key set", "url", s.url, "error", err)
 	}
+	if errors.Is(err, errNoUsableKey) {
+		s.keys, s.state = nil, KeyState{}
+	}
 	s.fetchErr, s.state.HasFetchFailed = err, err != nil
 	return err
 }
@@ -179,9 +198,6 @@ func (s *remoteKeySet) readState() (keys *parsedKeySet, nextFetchDone <-chan str
 
 func (s *remoteKeySet) findKey(token *jwt.Token) (any, error) {
 	keys, _, _ := s.readState()
-	if keys == nil {
-		return nil, errKeysUnavailable
-	}
 	return keys.findKey(token)
 }
 

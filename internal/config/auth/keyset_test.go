@@ -88,8 +88,8 @@ func TestValidTokenIsNeverCalledInvalidBecauseOfItsIssuer(t *testing.T) {
 		requireCode(t, verifier, testKey, protocol.CodeOK)
 		testutil.RequireNoError(t, verifier.CheckLoaded())
 
-		// Known keys outlast an outage, and an empty set counts as one.
-		for _, document := range [][]byte{nil, []byte(`{"keys": []}`)} {
+		// Known keys outlast an outage, and a document that is no key set counts as one.
+		for _, document := range [][]byte{nil, []byte(`{"error": "overloaded"}`), []byte(`{"keys": null}`), []byte(`<html>`)} {
 			issuer.configure(document, 0)
 			time.Sleep(10 * time.Minute)
 			requireCode(t, verifier, testKey, protocol.CodeOK)

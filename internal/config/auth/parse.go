@@ -24,13 +24,20 @@ type parsedKeySet struct {
 	digest string
 }
 
+// errNoUsableKey marks a well-formed key set in which no key verifies signatures. Unlike a
+// failed download, it states that the issuer has revoked every earlier key.
+var errNoUsableKey = errors.New("no key is usable")
+
 // parseKeySet returns the signature keys of a JWKS document. It skips a key that it
-// cannot use, as RFC 7517, section 5 asks, and fails if none remains.
+// cannot use, as RFC 7517, section 5 asks, and returns errNoUsableKey if none remains.
 func parseKeySet(document []byte) (*parsedKeySet, error) {
 	var set struct{ Keys []json.RawMessage }
 	document, err := unicode.UTF8BOM.NewDecoder().Bytes(document)
 	if err = errors.Join(err, json.Unmarshal(document, &set)); err != nil {
 		return nil, err
+	}
+	if set.Keys == nil {
+		return nil, errors.New(`the document has no array "keys"`)
 	}
 	var groups []keyfunc.Keyfunc
 	var canonicalKeys []string
@@ -56,7 +63,7 @@ func parseKeySet(document []byte) (*parsedKeySet, error) {
 		canonicalKeys = append(canonicalKeys, string(canonical))
 	}
 	if len(groups) == 0 {
-		return nil, errors.Join(fmt.Errorf("none of its %d keys is usable", len(set.Keys)), err)
+		return nil, errors.Join(fmt.Errorf("%w, of %d in the set", errNoUsableKey, len(set.Keys)), err)
 	}
 	slices.Sort(canonicalKeys)
 	return &parsedKeySet{groups, fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, slices.Compact(canonicalKeys))))}, nil
@@ -76,8 +83,11 @@ func parseKey(encoded json.RawMessage) (jwkset.JWK, error) {
 	return jwkset.NewJWKFromMarshal(key, jwkset.JWKMarshalOptions{}, jwkset.JWKValidateOptions{})
 }
 
-// findKey returns every key that may have signed token.
+// findKey returns every key that may have signed token. A nil set has no keys.
 func (s *parsedKeySet) findKey(token *jwt.Token) (any, error) {
+	if s == nil {
+		return nil, errKeysUnavailable
+	}
 	var candidates jwt.VerificationKeySet
 	var firstErr error
 	for _, group := range s.groups {
