@@ -24,7 +24,7 @@ import (
 )
 
 // Add a stored cluster whenever a disk format changes, and never replace one.
-var storePath = flag.String("store-cluster", "", "first store a new cluster in this `file`, such as testdata/cluster-v4.zip")
+var storePath = flag.String("store-cluster", "", "first store a new cluster in this `file`, such as testdata/cluster-v5.zip")
 
 const expectationName = "expected.json"
 
@@ -149,6 +149,7 @@ func startStoredCluster(t *testing.T, path string) (h *harness, expected expecta
 	h.applyToBrokers(h.WipeDisk)
 	copyPaths(t, h.Config.Directory, stored, storedPaths...)
 	h.Config.ID = storedSettings.ID
+	h.Config.Restore = storedSettings.Restore
 	testutil.RequireNoError(t, h.Config.Save())
 	for _, node := range h.ListNodes() {
 		testutil.RequireNoError(t, h.Restart(node))
