@@ -27,7 +27,7 @@ func (s *Shard) upgrade(upgrade *op.Upgrade, result *Result) protocol.Code {
 	if s.version < op.Version4 && upgrade.Version >= op.Version4 {
 		s.writes.rotatedAt, s.appliedWrites.rotatedAt, s.refusedWrites.rotatedAt = s.servingTime, s.servingTime, s.servingTime
 		s.endedSessions.rotatedAt, s.earlierAccountCount = s.servingTime, s.accounts.rowCount
-		s.version = upgrade.Version
+		s.version = op.Version4
 		s.createTimelines()
 	}
 	s.version = upgrade.Version

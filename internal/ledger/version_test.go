@@ -16,7 +16,7 @@ import (
 )
 
 // replayStoredLog applies a log with every operation of version, and checks the hash after each
-// entry. Commit c3204ff wrote the log and the hashes of version 1, 4105654 those of version 2, and a4d8425 those of version 3.
+// entry. Commits c3204ff, 4105654, a4d8425 and a9407ab8 wrote the logs and the hashes of versions 1 to 4.
 func replayStoredLog(t *testing.T, version uint16) *fixture {
 	var records []struct {
 		Shard uint16

@@ -20,10 +20,11 @@ const (
 	Version2 uint16 = 2
 	Version3 uint16 = 3
 	Version4 uint16 = 4
+	Version5 uint16 = 5
 	// MinSupportedVersion is that of the oldest release whose brokers may share a cluster with this one.
-	MinSupportedVersion = Version3
+	MinSupportedVersion = Version4
 	// LatestVersion is the highest version that this release supports.
-	LatestVersion = Version4
+	LatestVersion = Version5
 )
 
 // ErrUnsupportedVersion reports an operation, an entry or a snapshot from a newer release.

@@ -10,8 +10,8 @@ import (
 
 // Commits of earlier releases.
 const (
-	// PreviousRelease is 0.4.0, from which a cluster upgrades while it serves.
-	PreviousRelease = "a4d8425"
+	// PreviousRelease is 0.5.0, from which a cluster upgrades while it serves.
+	PreviousRelease = "a9407ab8"
 	// FullStopRelease is 0.3.0, whose data opens after a full stop.
 	FullStopRelease = "4105654"
 	// OldestRelease is 0.2.0, whose data opens after a full stop.
