@@ -160,6 +160,10 @@ func (s *simulation) stepTick() {
 		if elapsed%8 == 0 && s.shards[shard].version >= op.Version4 {
 			b.Append(&op.SkipChainNumbers{})
 		}
+		if elapsed%4 == 1 && s.shards[shard].version >= op.Version5 {
+			b.Append(&op.SetWriter{Writer: op.WriterID(elapsed)})
+			b.Append(&op.ConfirmTime{})
+		}
 		b.Append(&op.Tick{Elapsed: elapsed})
 	})
 }

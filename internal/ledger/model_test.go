@@ -151,6 +151,7 @@ func (s *simulation) listSteps() (steps []func()) {
 		"start_session": {1, s.stepStartSession}, "open": {16, s.stepOpen}, "open_assigned": {6, s.stepOpenAssigned}, "redeem": {80, s.stepRedeem},
 		"deliver": {25, s.stepReceive}, "acknowledge": {25, s.stepReceive}, "tick": {8, s.stepTick}, "set_policy": {1, s.stepSetPolicy},
 		"start_generation": {1, s.stepRestore}, "upgrade": {2, s.stepUpgrade}, "skip_chain_numbers": {0, nil},
+		"set_writer": {0, nil}, "confirm_time": {0, nil},
 
 		"deposit": {7, s.stepDeposit}, "charge_back": {1, s.stepChargeBack}, "adjust": {3, s.stepAdjust}, "lower_allowance": {1, s.stepLowerAllowance},
 		"deposit_expiring": {1, s.stepDepositExpiring}, "expire_promo": {8, s.stepExpirePromo}, "pay_invoice": {1, s.stepPayInvoice},

@@ -92,6 +92,10 @@ type state struct {
 	mayHaveLostEntries bool
 	entryCount         uint64
 	historyHash        uint64
+	// writers is empty before op.Version5.
+	writers writerList
+	// confirmedGeneration is that of the last op.ConfirmTime.
+	confirmedGeneration uint16
 	// wallMillis is the wall time of the last entry.
 	wallMillis int64
 	policy     Policy

@@ -79,6 +79,10 @@ func (s *state) Transcode(c *codec.Codec) {
 		s.transcodeTimelines(c)
 		c.Uint32(&s.freeBillingRecordNumber)
 	}
+	if s.version >= op.Version5 {
+		s.writers.transcode(c)
+		c.Uint16(&s.confirmedGeneration)
+	}
 }
 
 func (p *counterpart) transcode(c *codec.Codec) {

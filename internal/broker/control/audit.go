@@ -71,7 +71,7 @@ var commitCheckpointsMethod = defineControlMethod("CommitCheckpoints", func(_ co
 		if s.IsServing() {
 			proposals.Add(1)
 			c.Node.Propose(replica.GroupID(s.ID), replica.Proposal{
-				Data: shardstate.BuildCheckpointEntry(c.readPlausibleTime(s)), Context: &indexes[s.ID], Done: func(error) { proposals.Done() },
+				Data: s.BuildCheckpointEntry(c.readPlausibleTime(s)), Context: &indexes[s.ID], Done: func(error) { proposals.Done() },
 			})
 		}
 	}

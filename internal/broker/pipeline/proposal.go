@@ -102,7 +102,12 @@ func (p *proposal) buildEntry() {
 		now, entryTime = state.ClampTime(now), shardstate.SelectUnconfirmedTime(now, p.shard.Shard)
 	}
 	if last, exists := shardstate.FindLastEntryTime(p.shard.Shard); exists && p.version >= op.Version4 && entryTime.Sub(last) > history.MaxTimeStep {
+		// The pause may be that of a virtual machine, which was restored with this process in its memory.
+		p.shard.RenewWriterID()
 		p.batch.Append(&op.SkipChainNumbers{})
+	}
+	if isTimeAgreed && state.AwaitsConfirmedTime() {
+		p.batch.Append(&op.ConfirmTime{})
 	}
 	if !p.maintenance.IsEmpty() && owner.Clock.HasMemberMajority() && state.HasDuePromo(now) {
 		p.batch.Append(&op.ExpirePromo{})
@@ -127,6 +132,7 @@ func (p *proposal) buildEntry() {
 		}
 	}
 	if p.batch.Len() > 0 {
+		p.shard.AppendWriter(p.batch, p.version)
 		p.entry = bytes.Clone(p.batch.Finish(entryTime, p.tariff))
 	}
 }

@@ -16,13 +16,18 @@ const (
 	checkpointPollInterval = 2 * time.Millisecond
 )
 
-// A checkpoint entry is a log entry without operations. Every replica that
+// A checkpoint entry is a log entry with no operation but an op.SetWriter. Every replica that
 // applies one hashes its state, so the hashes belong to the same log index.
-var checkpointEntrySize = ledger.NewBatch(1).Size()
-
-func isCheckpointEntry(entry []byte) bool { return len(entry) == checkpointEntrySize }
+func isCheckpointEntry(entry []byte) bool { return ledger.IsEmptyEntry(entry) }
 
 // BuildCheckpointEntry returns an entry that makes every replica compute a Checkpoint.
+func (s *Shard) BuildCheckpointEntry(now time.Time) []byte {
+	batch := ledger.NewBatch(s.ShardCount)
+	s.AppendWriter(batch, s.Ledger.Version())
+	return batch.Finish(now, ledger.DefaultTariff())
+}
+
+// BuildCheckpointEntry is [Shard.BuildCheckpointEntry] without a writer, for an override.
 func BuildCheckpointEntry(now time.Time) []byte {
 	return ledger.NewBatch(1).Finish(now, ledger.DefaultTariff())
 }

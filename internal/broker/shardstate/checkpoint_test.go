@@ -14,7 +14,7 @@ func TestRebuiltReplicaForgetsItsCheckpoints(t *testing.T) {
 	var hashes [2]uint64
 	for index := range hashes {
 		s.Reset()
-		testutil.RequireNoError(t, s.Apply(1, BuildCheckpointEntry(time.UnixMilli(int64(1+index))), nil))
+		testutil.RequireNoError(t, s.Apply(1, s.BuildCheckpointEntry(time.UnixMilli(int64(1+index))), nil))
 		checkpoint, found := s.Checkpoints.WaitForCheckpoint(t.Context(), 1, time.Now())
 		testutil.RequireEqual(t, "presence of the checkpoint", found, true)
 		hashes[index] = checkpoint.Hash

@@ -31,6 +31,8 @@ type Shard struct {
 	// servingChanges counts the changes between serving and not serving. It is
 	// odd while this broker serves the shard.
 	servingChanges atomic.Uint64
+	// writerID is the op.WriterID of the entries that this broker proposes.
+	writerID atomic.Uint64
 }
 
 // New returns an empty shard without files.
@@ -51,6 +53,7 @@ func (s *Shard) IsServing() bool { return s.servingChanges.Load()%2 == 1 }
 func (s *Shard) SetServing(serving bool) bool {
 	changed := serving != s.IsServing()
 	if changed {
+		s.RenewWriterID()
 		s.servingChanges.Add(1)
 	}
 	return changed

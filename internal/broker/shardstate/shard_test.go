@@ -13,7 +13,7 @@ func TestReplicasComputeTheSameCheckpointAndOnlyTheProposerReports(t *testing.T)
 	const index = 7
 	var appliedIndex uint64
 	var checkpoints []Checkpoint
-	entry := BuildCheckpointEntry(time.Now())
+	entry := New(0, 1).BuildCheckpointEntry(time.Now())
 	for _, proposalContext := range []any{&appliedIndex, nil} {
 		s := testutil.Must(OpenAll(config.NewCluster(), t.TempDir(), slog.New(slog.DiscardHandler)))[0]
 		testutil.RequireNoError(t, s.Apply(index, entry, proposalContext))

@@ -20,8 +20,8 @@ const (
 	// A segment therefore closes at one item for every accountsPerItem accounts, within these limits.
 	minSegmentItemCount, maxSegmentItemCount = 1 << 12, 1 << 16
 	accountsPerItem                          = 16
-	// MaxTimeStep is the largest difference between the times of consecutive entries of a segment, from op.Version4 on.
-	// A serving shard has an entry each second, so a restart of all replicas starts a segment, by which a backup recognizes a rollback.
+	// MaxTimeStep is the largest difference between the times of consecutive entries that is no pause, since a
+	// serving shard has an entry each second. From op.Version4 on, a pause starts a segment.
 	MaxTimeStep = 3 * time.Second
 )
 
@@ -125,15 +125,30 @@ func (r *Recorder) Apply(entry []byte, results *ledger.Results) error {
 	open.End, open.EndMillis = r.Ledger.Position(), timeMillis
 	startsGeneration := open.End.Generation != open.Start.Generation
 	if startsGeneration {
-		r.catalog.Losses = append(slices.Clip(r.catalog.Losses), ledger.Loss{
-			Shard: r.id, Generation: open.End.Generation, LostAfter: convertMillis(previousMillis), ResumedAt: convertMillis(timeMillis),
-		})
+		loss := ledger.Loss{Shard: r.id, Generation: open.End.Generation, LostAfter: convertMillis(previousMillis)}
+		r.catalog.Losses = append(slices.Clip(r.catalog.Losses), loss)
 	}
+	r.endLossesLocked(timeMillis)
 	// Replicas start their histories at different entries during an upgrade, and agree from its end on.
 	if startsGeneration || r.Ledger.Version() != previousVersion || r.isSegmentFullLocked() {
 		r.closeSegmentLocked()
 	}
 	return nil
+}
+
+// endLossesLocked dates the end of each loss that has none, if the entry at timeMillis has a confirmed time.
+// Before op.Version5, the entry that started the generation counted as such.
+func (r *Recorder) endLossesLocked(timeMillis int64) {
+	losses := r.catalog.Losses
+	if len(losses) == 0 || !losses[len(losses)-1].ResumedAt.IsZero() || r.Ledger.AwaitsConfirmedTime() {
+		return
+	}
+	r.catalog.Losses = slices.Clone(losses)
+	for index := range losses {
+		if losses[index].ResumedAt.IsZero() {
+			r.catalog.Losses[index].ResumedAt = convertMillis(timeMillis)
+		}
+	}
 }
 
 func (r *Recorder) isSegmentFullLocked() bool {

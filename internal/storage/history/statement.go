@@ -226,8 +226,9 @@ func (h *AccountHistory) BuildStatement(now time.Time, dayCount int) *Statement 
 	statement.OmittedMovementCount += excessCount
 
 	for _, loss := range h.Losses {
-		// A restore dates ResumedAt by its host's clock, which can be behind the ledger.
-		until := slices.MaxFunc([]time.Time{loss.LostAfter, loss.ResumedAt}, time.Time.Compare)
+		// A loss lasts until a leader has confirmed its time. A restore before op.Version5 dated
+		// ResumedAt by its host's clock, which could be behind the ledger.
+		until := slices.MaxFunc([]time.Time{loss.LostAfter, cmp.Or(loss.ResumedAt, now.UTC())}, time.Time.Compare)
 		gaps = append(gaps, Gap{Cause: CauseLostWrites, After: loss.LostAfter, Until: until})
 	}
 	statement.Gaps = slices.DeleteFunc(gaps, func(gap Gap) bool { return gap.Until.Before(since) })
