@@ -132,6 +132,7 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [The baseline](decisions/baseline.md)
 - [What each lever gains, and what remains](decisions/levers.md)
 - [Running at full size](decisions/full-size-runs.md)
+- [Where the time goes at full size](decisions/where-the-time-goes.md)
 - [The ledger against PostgreSQL and TigerBeetle: every run](decisions/ledger-comparison.md)
 - [The service's figures at release 0.2.0](decisions/release-0.2-figures.md)
 - [The swarm and the ledger at release 0.3.0, against 0.2.0](decisions/release-0.3-figures.md)
