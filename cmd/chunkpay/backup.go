@@ -73,8 +73,7 @@ func newBackupCommand() *cobra.Command {
 	metricsAddress := command.Flags().String("metrics", "", "with --follow, serve /metrics, /healthz and /readyz over plain HTTP at this `host:port`")
 	retention := command.Flags().Duration("retain", archive.DefaultRetention,
 		"delete the entries and snapshots that are older, or 0 to keep them; the archive stores the value for later runs; statements keep all days")
-	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "follow brokers that have lost archived entries, although a restore then loses those too")
-	command.MarkFlagsMutuallyExclusive("follow", "accept-data-loss")
+	addRemovedFlag(command, "accept-data-loss", "To keep rolled-back disks, stop the brokers, import the disks into a new archive with --from-disk, and restore that")
 	return configureAdminCommand(command, func(client *adminclient.Client, _ []string) error {
 		if *retention != 0 && *retention < minRetention {
 			return fmt.Errorf("--retain is %v, expected at least %v", *retention, minRetention)
@@ -91,7 +90,6 @@ func newBackupCommand() *cobra.Command {
 			} else if !writer.HasRetention() {
 				slog.Warn("an earlier release kept this archive for longer than the default, so nothing is deleted from it until you pass --retain")
 			}
-			writer.AcceptsRollback = *acceptsDataLoss
 			if err := writer.Fetch(ctx, source); *follow && archive.IsClusterFailure(err) && ctx.Err() == nil {
 				slog.Error("archive is falling behind", "error", err)
 			} else if err != nil {

@@ -91,20 +91,6 @@ paths:
           description: Success.
           content: {application/json: {schema: {$ref: '#/components/schemas/Empty'}}}
         default: {$ref: '#/components/responses/Failure'}
-  /v1/overrides:
-    post:
-      operationId: overrideShard
-      summary: Force a waiting shard to serve from one replica, at the risk of data loss
-      x-roles: [operator]
-      parameters: [{$ref: '#/components/parameters/CallID'}]
-      requestBody:
-        required: true
-        content: {application/json: {schema: {$ref: '#/components/schemas/Override'}}}
-      responses:
-        '200':
-          description: Success.
-          content: {application/json: {schema: {$ref: '#/components/schemas/OverrideResult'}}}
-        default: {$ref: '#/components/responses/Failure'}
   /v1/accounts/{account}:
     parameters:
     - {name: account, in: path, required: true, schema: {type: string, minLength: 1, maxLength: 255}}
@@ -820,18 +806,6 @@ components:
         zone: {type: string}
         spare: {type: boolean}
         draining: {type: boolean}
-    Override:
-      type: object
-      additionalProperties: false
-      required: [shard, broker, accept_data_loss]
-      properties:
-        shard: {type: integer, format: int64}
-        broker: {type: integer, format: int64}
-        accept_data_loss: {type: boolean}
-        min_generation:
-          type: integer
-          format: int64
-          description: The lowest generation to start. Pass one above that of every earlier override, which the surviving brokers may not know.
     Savings:
       type: object
       additionalProperties: false
@@ -913,13 +887,6 @@ components:
               cause: {type: string, enum: [not_kept, unreadable, lost_writes]}
               after: {type: string, format: date-time}
               until: {type: string, format: date-time}
-    OverrideResult:
-      type: object
-      additionalProperties: false
-      required: [generation]
-      properties:
-        generation: {type: integer, format: int64}
-        lost_after: {type: string, format: date-time, description: Writes after this time are lost.}
     PeriodReport:
       type: object
       additionalProperties: false

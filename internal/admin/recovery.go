@@ -33,5 +33,5 @@ func (s *Status) DescribeLosslessRecovery() string {
 		return ""
 	}
 	return fmt.Sprintf("Start brokers %v, on new hosts if necessary. If a disk is lost, start its broker with an empty data directory: "+
-		"each shard has a majority of other disks, so nothing is lost and no override is needed.", slices.Compact(unreachableIDs))
+		"each shard has a majority of other disks, so nothing is lost and no restore is needed.", slices.Compact(unreachableIDs))
 }

@@ -6,8 +6,6 @@
 package admin
 
 import (
-	"time"
-
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/rpc/registry"
@@ -25,13 +23,12 @@ const (
 
 // Paths of the API.
 const (
-	PathStatus    = "/v1/status"
-	PathAudit     = "/v1/audit"
-	PathSettings  = "/v1/settings"
-	PathBalances  = "/v1/balances"
-	PathAccounts  = "/v1/accounts/"
-	PathBrokers   = "/v1/brokers/"
-	PathOverrides = "/v1/overrides"
+	PathStatus   = "/v1/status"
+	PathAudit    = "/v1/audit"
+	PathSettings = "/v1/settings"
+	PathBalances = "/v1/balances"
+	PathAccounts = "/v1/accounts/"
+	PathBrokers  = "/v1/brokers/"
 )
 
 // Account is the result of a linearizable read of one account.
@@ -136,23 +133,4 @@ type Audit struct {
 	// ComparedReplicaCount counts the replicas, of all shards, whose state
 	// hashes were compared. Unreachable and lagging replicas are left out.
 	ComparedReplicaCount int `json:"compared_replica_count"`
-}
-
-// Override makes one surviving replica the only voter of a shard, and starts a
-// new generation. Acknowledged writes that this replica lacks are lost.
-type Override struct {
-	Shard  uint16 `json:"shard"`
-	Broker uint16 `json:"broker"`
-	// AcceptDataLoss must be true.
-	AcceptDataLoss bool `json:"accept_data_loss"`
-	// MinGeneration raises the new generation above those that only lost disks know.
-	MinGeneration uint16 `json:"min_generation,omitempty"`
-}
-
-// OverrideResult answers Override.
-type OverrideResult struct {
-	Generation uint16 `json:"generation"`
-	// LostAfter is the time of the replica's last committed entry. Later writes are lost. It
-	// is zero if the replica is still applying its log; the audit then has it.
-	LostAfter time.Time `json:"lost_after,omitzero"`
 }

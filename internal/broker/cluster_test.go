@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/load/cluster"
 	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
@@ -105,43 +104,4 @@ func TestBrokerIsReplacedUnderLoad(t *testing.T) {
 	f.closeChain(payee, chain, 10)
 	f.expectCode("restart broker 2", f.cluster.Restart(cluster.Broker(2)), protocol.CodeOK)
 	f.waitUntil("all replicas are audited", func() bool { return f.expectBalancedAudit().ComparedReplicaCount == 3*testShardCount })
-}
-
-func TestOverrideServesFromTheLastReplica(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, 3, nil)
-	payer, payee := f.createAccount(0), f.createAccount(1)
-	chain := f.open(payer, payee)
-	_, err := f.admin.OverrideShard(f.Context(), admin.Override{Broker: 1, AcceptDataLoss: true})
-	f.expectCode("override of a serving shard", err, protocol.CodeConflict)
-	f.waitUntil("all replicas are current", func() bool { return f.expectBalancedAudit().ComparedReplicaCount == 3*testShardCount })
-	for _, id := range []uint16{2, 3} {
-		f.expectCode("kill", f.cluster.Kill(cluster.Broker(id)), protocol.CodeOK)
-		f.expectCode("wipe", f.cluster.WipeDisk(cluster.Broker(id)), protocol.CodeOK)
-	}
-	f.waitUntil("every shard says that it waits for the lost brokers", func() bool {
-		for _, shard := range require(f.admin.GetStatus(f.Context()))(f).Shards {
-			if !strings.Contains(shard.WaitReason, "no leader") || !strings.Contains(shard.WaitReason, "broker 2: unreachable") {
-				return false
-			}
-		}
-		return true
-	})
-	if output, err := f.runCommand("broker", "override", "1"); err == nil || !strings.Contains(output, "lost for good") {
-		t.Fatalf("override without consent printed %q, expected the risks and a failure", output)
-	}
-	f.requireCommand("broker", "override", "1", "--accept-data-loss")
-
-	f.closeChain(payee, chain, 10)
-	if code := f.call(payer.shard, payer.id, buildOpen(payer, payee).request, new(protocol.Opened)); code != protocol.CodeUnknownSession {
-		t.Errorf("open in a session of the old generation has code %v, expected unknown_session", code)
-	}
-	if generation := f.open(f.createAccount(0), payee).commitment.Terms.Chain.Generation; generation != 1 {
-		t.Errorf("new chain has generation %d, expected 1", generation)
-	}
-	for _, id := range []uint16{2, 3} {
-		f.expectCode("restart", f.cluster.Restart(cluster.Broker(id)), protocol.CodeOK)
-	}
-	f.waitUntil("all replicas are rebuilt", func() bool { return f.expectBalancedAudit().ComparedReplicaCount == 3*testShardCount })
-	f.waitUntil("the old chain is settled", func() bool { return f.readBalance(payer).Escrow == 0 })
 }

@@ -32,7 +32,6 @@ func TestAdminRequestsWithMissingOrDamagedFieldsAreRefused(t *testing.T) {
 		{"POST /v1/balances", "{\"items\": [\"Ren\xe8\"]}", "UTF-8"},
 		{"GET /v1/accounts/Ren%E9", "", "UTF-8"},
 		{"GET /v1/accounts/Ren%E9/escrow", "", "UTF-8"},
-		{"POST /v1/overrides", `{"broker": 1, "accept_data_loss": true}`, `\"shard\" is missing`},
 		{"PUT /v1/settings", `{"revision": 0, "price": 100}`, `\"fee\" is missing`},
 		{"PUT /v1/brokers/1", "{\"zone\": \"\xe9\"}", "UTF-8"},
 	} {

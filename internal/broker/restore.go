@@ -61,7 +61,7 @@ func FormatRestored(cluster *config.Cluster, restore config.Restore, shards []*h
 			return err
 		}
 	}
-	cluster.Restore = restore
+	cluster.SetRestore(restore)
 	snapshots := make([]*history.Snapshot, len(shards))
 	for id, state := range shards {
 		snapshots[id] = state.Snapshot()

@@ -37,8 +37,8 @@ func checkDisk(directory string) error {
 }
 
 func describeSupersededDisk(directory, laterRestore string) error {
-	return fmt.Errorf("the cluster has been restored (restore %s), and %s is from before that. If the restore has been abandoned, stop its brokers and delete %s. "+
-		"Otherwise move the directory away and send this host its bundle; the broker then rebuilds its replicas", laterRestore, directory, filepath.Join(directory, supersededName))
+	return fmt.Errorf("the cluster has been restored (restore %s), and %s is from before that. "+
+		"Move the directory away and send this host its bundle; the broker then rebuilds its replicas", laterRestore, directory)
 }
 
 // explainMismatch adds the remedy to the error of a disk that another restore may have created.
@@ -47,7 +47,7 @@ func explainMismatch(cluster *config.Cluster, err error) error {
 		return err
 	}
 	return fmt.Errorf("%w. %s names restore %v. If the disk is from before that restore, move it away, and the broker rebuilds its replicas. "+
-		"If that restore has been abandoned, or is not the latest, correct the table [restore]", err, config.FileName, cluster.Restore)
+		"If that restore is not the latest, send this host its bundle", err, config.FileName, cluster.Restore)
 }
 
 // restoreWitnesses collects the brokers of later restores that have dialed this one.
@@ -74,7 +74,8 @@ func (w *restoreWitnesses) addWitness(restore config.Restore, id uint16) int {
 }
 
 // handleOtherRestore stops this broker once enough brokers of a later restore to serve a shard have dialed.
-// Fewer, or those of a generation that the configuration records, may be left from an abandoned restore.
+// Fewer may have received a wrong configuration file. Those of a generation that the configuration records are left
+// from a restore that was abandoned under release 0.5.0.
 func (b *broker) handleOtherRestore(refusal *mtls.OtherRestoreError) {
 	b.refusalLog.Do(func() { b.logger.Warn("connection refused", "error", refusal) })
 	if refusal.Peer.Role != config.RoleBroker || refusal.PeerRestore.Generation <= b.cluster.GetLastGeneration() ||

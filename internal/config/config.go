@@ -38,11 +38,14 @@ type Cluster struct {
 	ID           string `toml:"id"`
 	ShardCount   uint16 `toml:"shard_count"`
 	ReplicaCount int    `toml:"replica_count"`
-	// OverrideGeneration is the highest generation that `broker override` has requested or started.
+	// OverrideGeneration is the highest generation that `broker override`, or an abandoned restore, has
+	// started under a release up to 0.5.0. The next restore starts a higher one, and clears it.
 	OverrideGeneration uint16 `toml:"override_generation,omitzero"`
 
-	Restore     Restore         `toml:"restore,omitempty"`
-	Override    Override        `toml:"override,omitempty"`
+	Restore Restore `toml:"restore,omitempty"`
+	// Override is only kept for the nodes that still run release 0.5.0, whose `broker override` wrote it.
+	Override map[string]any `toml:"override,omitempty"`
+
 	Payments    Payments        `toml:"payments"`
 	Login       Login           `toml:"login"`
 	Origin      Origin          `toml:"origin"`

@@ -14,8 +14,9 @@ import (
 // RestoreStagingName is the directory that a data directory has until `restore` has finished it.
 const RestoreStagingName = ".restore-unfinished"
 
-// Restore is the [restore] table, which identifies the cluster's last restore. A cluster that
-// was never restored, or only by a release before 0.5.0, has the zero value.
+// Restore is the [restore] table: the identity of the history that a node or an admin token belongs to. Only a restore
+// discards history, and each one starts a new identity. A cluster that was never restored, or only by a release
+// before 0.5.0, has the zero value.
 type Restore struct {
 	// Generation is the one that the restore started. It orders restores.
 	Generation uint16 `toml:"generation"`
@@ -33,8 +34,11 @@ func (r Restore) String() string {
 	return fmt.Sprintf("%d-%s", r.Generation, r.ID)
 }
 
-// ParseRestore parses GENERATION-ID.
+// ParseRestore parses the result of String. An empty text is the zero value too.
 func ParseRestore(text string) (Restore, error) {
+	if text == "" || text == (Restore{}).String() {
+		return Restore{}, nil
+	}
 	number, id, _ := strings.Cut(text, "-")
 	generation, err := strconv.ParseUint(number, 10, 16)
 	restore := Restore{uint16(generation), id}
@@ -48,23 +52,41 @@ func (r Restore) validate() error {
 	return nil
 }
 
-// CanServe reports whether a broker of restore r may serve a caller whose configuration has the restore caller.
-// Callers keep running through a restore, so an earlier one is accepted.
-func (r Restore) CanServe(caller Restore) bool {
-	return caller == r || caller.Generation < r.Generation
+// RestoreOrder is the result of [Restore.Compare].
+type RestoreOrder int
+
+const (
+	// SameRestore means that both sides belong to one history.
+	SameRestore RestoreOrder = iota
+	// EarlierRestore means that the other side has missed a restore.
+	EarlierRestore
+	// LaterRestore means that this side has missed a restore.
+	LaterRestore
+	// ConflictingRestore means that two restores have started one generation, from two copies of the configuration.
+	ConflictingRestore
+)
+
+// Compare returns the order of other relative to r.
+func (r Restore) Compare(other Restore) RestoreOrder {
+	switch {
+	case other == r:
+		return SameRestore
+	case other.Generation < r.Generation:
+		return EarlierRestore
+	case other.Generation > r.Generation:
+		return LaterRestore
+	}
+	return ConflictingRestore
 }
 
 // GetLastGeneration returns the highest generation that the operator's commands have started.
 // The disks and the archive that survive a failure may not know it.
 func (c *Cluster) GetLastGeneration() uint16 { return max(c.Restore.Generation, c.OverrideGeneration) }
 
-// RecordOverride raises OverrideGeneration to generation, and saves any change.
-func (c *Cluster) RecordOverride(generation uint16) error {
-	if generation <= c.OverrideGeneration {
-		return nil
-	}
-	c.OverrideGeneration = generation
-	return c.Save()
+// SetRestore starts the history of restore, whose generation must exceed GetLastGeneration.
+func (c *Cluster) SetRestore(restore Restore) {
+	c.Restore = restore
+	c.OverrideGeneration, c.Override = 0, nil
 }
 
 // CheckRestoreFinished returns an error if a restore has started, and not finished, the disk in dataDirectory.
@@ -75,4 +97,9 @@ func CheckRestoreFinished(dataDirectory string) error {
 		return err
 	}
 	return fmt.Errorf("%s is incomplete, because `chunkpay restore` did not finish; run that again", dataDirectory)
+}
+
+// DescribeOutdatedToken returns the refusal of an admin token that was not issued after restore, with the remedy.
+func DescribeOutdatedToken(restore Restore) error {
+	return fmt.Errorf("the admin token is from before restore %v. Issue a new one with `chunkpay admin-token` and the current %s", restore, FileName)
 }

@@ -14,7 +14,7 @@ import (
 
 const (
 	adminAudience = "chunkpay-admin"
-	// restoredAdminAudience is that of a token which names a restore. Releases before 0.5.0 ignore that claim, and refuse this audience.
+	// restoredAdminAudience is that of the tokens which release 0.5.0 has issued after a restore.
 	restoredAdminAudience = "chunkpay-admin-restored"
 )
 
@@ -50,15 +50,11 @@ func (c *Cluster) LoadAdminVerifier() (*auth.Verifier, error) {
 	return loadVerifier(c.KeyFiles().ResolvePath(keystore.AdminKeySetName), auth.Rules{Issuer: c.ID, Audience: adminAudience, OtherAudiences: []string{restoredAdminAudience}})
 }
 
-// LoadAdminIssuer returns the issuer of admin tokens. They name c.Restore and c.Override, so that disks from before those refuse them.
+// LoadAdminIssuer returns the issuer of admin tokens. They name c.Restore, and only the brokers of that restore accept them.
 func (c *Cluster) LoadAdminIssuer() (*auth.Issuer, error) {
-	audience, restore := adminAudience, ""
-	if c.Restore != (Restore{}) {
-		audience, restore = restoredAdminAudience, c.Restore.String()
-	}
-	issuer, err := c.loadIssuer(keystore.AdminName, c.ID, audience)
-	if err == nil {
-		issuer.Restore, issuer.Override = restore, c.GetMinGenerations().Format()
+	issuer, err := c.loadIssuer(keystore.AdminName, c.ID, adminAudience)
+	if err == nil && c.Restore != (Restore{}) {
+		issuer.Restore = c.Restore.String()
 	}
 	return issuer, err
 }

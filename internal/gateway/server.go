@@ -118,8 +118,6 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 		FlushDelay: s.connections.FlushDelay, UsesSlowLane: s.connections.FlushDelay == 0, SlowLanePhase: int(identity.ID) + s.connections.GetProcessIndex(), ShedLoad: true, Logger: logger,
 	})
 	s.hub.SubmitRequest = s.router.Submit
-	// The router already delivers pages, so this needs the hub's mutex.
-	s.hub.Update(func() { s.hub.GetMinGeneration = s.router.GetMinGeneration })
 	s.addGauges()
 	s.addReadinessGauges()
 	mtls.RegisterRenewalGauges(s.registry, cluster.KeyFiles(), keystore.AuthorityName, keystore.PublicName, identity.String())

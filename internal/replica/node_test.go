@@ -1,11 +1,9 @@
 package replica
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -213,28 +211,6 @@ func TestRestartedMajorityServesWithRuntimeRecords(t *testing.T) {
 	c.startNode(1)
 	c.startNode(2)
 	c.checkValues()
-}
-
-func TestOverrideRestartsGroupFromOneSurvivor(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, newLayout(1, 3, 3))
-	c.writeValues(40)
-	c.waitForVoters(1, 2, 3)
-	firstEntry := binary.LittleEndian.AppendUint64(nil, math.MaxUint64)
-	if err := c.getNode(c.waitForLeader(0)).Override(t.Context(), 0, firstEntry); err == nil {
-		t.Fatal("override of a group with a leader succeeded")
-	}
-	for id := range c.servers {
-		c.cutPower(id)
-	}
-	c.startNode(3)
-	c.waitForReason(3, "nodes [1 2] to answer")
-	c.waitUntil("the override succeeds", func() bool { return c.getNode(3).Override(t.Context(), 0, firstEntry) == nil })
-	c.acknowledged[0] = append(c.acknowledged[0], math.MaxUint64)
-	c.writeValues(5)
-	c.startNode(1)
-	c.startNode(2)
-	c.waitForVoters(1, 2, 3)
 }
 
 func TestFormattedStateReachesEmptyNode(t *testing.T) {

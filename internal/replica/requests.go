@@ -114,13 +114,6 @@ func (n *Node) RemoveMember(ctx context.Context, id NodeID) error {
 	return n.submitAndWait(ctx, func(done func(error)) error { return n.core.RemoveMember(id, done) })
 }
 
-// Override makes this node's replica the only voter of a group that has no
-// leader. firstEntries are applied before the group serves again. Entries that
-// only other replicas hold are lost, even if they were acknowledged.
-func (n *Node) Override(ctx context.Context, group GroupID, firstEntries ...[]byte) error {
-	return n.submitAndWait(ctx, func(done func(error)) error { return n.core.Override(group, firstEntries, done) })
-}
-
 func (n *Node) submitAndWait(ctx context.Context, request func(done func(error)) error) error {
 	result := make(chan error, 1)
 	if err := n.submit(func() error { return request(func(err error) { result <- err }) }); err != nil {

@@ -231,5 +231,4 @@ func callClusterOperations(api *checkedAPI) {
 	})
 	api.call(http.MethodDelete, admin.PathGatewayHosts+status.Gateways[0].AdminAddress, nil, http.StatusOK, nil)
 	api.call(http.MethodDelete, "/v1/brokers/9", nil, http.StatusOK, nil)
-	api.call(http.MethodPost, "/v1/overrides", admin.Override{Broker: 1, AcceptDataLoss: true}, http.StatusConflict, nil)
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
@@ -40,6 +42,21 @@ func (h *harness) requireOutput(line string, expectSuccess bool, expectedOutput 
 	}
 }
 
+// requireSuccessOf runs a command of another release.
+func (h *harness) requireSuccessOf(executable, line string) {
+	h.t.Helper()
+	arguments := append(strings.Fields(line), "--dir", h.Config.Directory)
+	if output, err := exec.CommandContext(h.ctx, executable, arguments...).CombinedOutput(); err != nil {
+		h.t.Fatalf("%s %s: %v:\n%s", executable, line, err, output)
+	}
+}
+
+func (h *harness) readLastCursor() string {
+	h.t.Helper()
+	cursors := regexp.MustCompile(`"cursor":"([^"]+)"`).FindAllStringSubmatch(testutil.Must(h.runCommand("events --shard 0")), -1)
+	return cursors[len(cursors)-1][1]
+}
+
 func (h *harness) applyToBrokers(action func(config.Identity) error) {
 	h.t.Helper()
 	for _, broker := range h.ListRole(config.RoleBroker) {
@@ -47,10 +64,17 @@ func (h *harness) applyToBrokers(action func(config.Identity) error) {
 	}
 }
 
+// followRestore reads the identity that a restore has saved, which ends the earlier admin tokens.
+func (h *harness) followRestore() {
+	if restore := testutil.Must(config.Load(h.Config.Directory)).Restore; restore != h.Config.Restore {
+		h.Config.SetRestore(restore)
+		h.admin = testutil.Must(adminclient.New(h.Config, ""))
+	}
+}
+
 func (h *harness) restartBrokers() {
 	h.t.Helper()
-	// A restore changes the configuration.
-	h.Config.Restore = testutil.Must(config.Load(h.Config.Directory)).Restore
+	h.followRestore()
 	h.applyToBrokers(h.Restart)
 	testutil.RequireNoError(h.t, h.WaitUntilReady(h.ctx, h.ListNodes()...))
 }

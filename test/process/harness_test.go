@@ -53,6 +53,13 @@ func startCluster(t *testing.T) *harness {
 	}})
 }
 
+func startOneShard(t *testing.T) *harness {
+	return startClusterWith(t, cluster.Options{GatewayCount: gatewayCount, Configure: func(settings *config.Cluster) {
+		settings.ShardCount = 1
+		settings.Payments.Price, settings.Payments.Fee = price, fee
+	}})
+}
+
 func startClusterWith(t *testing.T, options cluster.Options) *harness {
 	t.Helper()
 	h := &harness{Cluster: clustertest.Start(t, options)}

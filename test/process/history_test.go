@@ -123,41 +123,6 @@ func TestRestoreIsExactDespiteADamagedGeneration(t *testing.T) {
 	h.requireBalancedAudit()
 }
 
-func TestOverrideStatesItsLoss(t *testing.T) {
-	t.Parallel()
-	h := startCluster(t)
-	for range 60 {
-		h.createAccount(payword.Cash, 777)
-	}
-	h.requireBalancedAudit()
-	for _, broker := range h.ListRole(config.RoleBroker)[1:] {
-		testutil.RequireNoError(t, h.Kill(broker))
-	}
-	h.waitUntil("no shard is served", func() bool {
-		status, err := h.admin.GetStatus(h.ctx)
-		return err == nil && status.Brokers[0].LeaderCount == 0
-	})
-	h.requireOutput("broker override 1 --accept-data-loss", true, "Shard 3 starts generation 1. Writes after 20")
-	h.requireOutput("audit --json", true, `"lost_credit": null`)
-	h.requireOutput("audit --json", true, `"lost_after": "20`)
-}
-
-func TestOverriddenBrokerAcceptsDepositsAloneAfterARestart(t *testing.T) {
-	t.Parallel()
-	h := startCluster(t)
-	subject := h.createAccount(payword.Cash, 777)
-	h.requireBalancedAudit()
-	h.applyToBrokers(h.Kill)
-	testutil.RequireNoError(t, h.Restart(h.ListRole(config.RoleBroker)[0]))
-	h.waitUntil("the broker answers", func() bool {
-		_, err := h.admin.GetStatus(h.ctx)
-		return err == nil
-	})
-	h.requireOutput("broker override 1 --accept-data-loss", true, "serves 4 overridden shards")
-	h.requireOutput("deposit "+subject+" 1000", true, "Credited")
-	h.requireOutput("period close 1", true, "")
-}
-
 func TestBackupFindsBrokersThatItsConfigurationLacks(t *testing.T) {
 	t.Parallel()
 	h := startCluster(t)

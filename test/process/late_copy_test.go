@@ -4,19 +4,16 @@ import (
 	"bufio"
 	"crypto/tls"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
-	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/load/cluster"
@@ -138,42 +135,6 @@ func TestLateCopyOfAChangeOfTheClusterChangesNothing(t *testing.T) {
 	})
 }
 
-func TestLateCopyOfAnOverrideStartsNoGeneration(t *testing.T) {
-	t.Parallel()
-	h := startOneShard(t)
-	const body = `{"shard": 0, "broker": 1, "accept_data_loss": true}`
-	survivor, others, connection := cluster.Broker(1), []config.Identity{cluster.Broker(2), cluster.Broker(3)}, h.connectAdmin(0)
-	requireStatus := func(expected int, callID string) {
-		t.Helper()
-		testutil.RequireEqual(t, "status of "+callID, connection.callUntilFinal(http.MethodPost, admin.PathOverrides, callID, body), expected)
-	}
-	readShard := func() admin.ShardStatus { return testutil.Must(h.admin.GetStatus(h.ctx)).Shards[0] }
-	loseMajority := func() {
-		h.requireBalancedAudit()
-		testutil.RequireNoError(t, errors.Join(h.Kill(others[0]), h.Kill(others[1])))
-		h.waitUntil("the shard has no leader", func() bool {
-			status := readShard()
-			return status.Leader == 0 && !slices.ContainsFunc(status.Replicas, func(r admin.ReplicaStatus) bool { return r.Role == "leader" })
-		})
-	}
-	requireStatus(http.StatusConflict, "refused")
-	loseMajority()
-	requireStatus(http.StatusConflict, "refused")
-	requireStatus(http.StatusOK, "accepted")
-	testutil.RequireNoError(t, errors.Join(h.Restart(others[0]), h.Restart(others[1]), h.WaitUntilReady(h.ctx, survivor, others[0], others[1])))
-	h.waitUntil("the shard has three voters", func() bool {
-		replicas := readShard().Replicas
-		return len(replicas) == 3 && !slices.ContainsFunc(replicas, func(r admin.ReplicaStatus) bool { return r.Role != "leader" && r.Role != "follower" })
-	})
-	requireStatus(http.StatusOK, "accepted")
-	generation := readShard().Generation
-	loseMajority()
-	requireStatus(http.StatusOK, "accepted")
-	testutil.RequireNoError(t, errors.Join(h.Restart(others[0]), h.Restart(others[1])))
-	h.requireBalancedAudit()
-	testutil.RequireEqual(t, "generation", readShard().Generation, generation)
-}
-
 func TestLateCopyOfTheRemovalOfAGatewayHostRemovesNoLaterOne(t *testing.T) {
 	t.Parallel()
 	h := startCluster(t)
@@ -190,32 +151,4 @@ func TestLateCopyOfTheRemovalOfAGatewayHostRemovesNoLaterOne(t *testing.T) {
 		testutil.RequireEqual(t, "status", connection.callUntilFinal(http.MethodDelete, admin.PathGatewayHosts+gateway.AdminAddress, "removal", ""), http.StatusOK)
 	}
 	testutil.RequireEqual(t, "the host is listed after the copy", isListed(), true)
-}
-
-func TestOverrideIsRefusedDuringAnElection(t *testing.T) {
-	t.Parallel()
-	h := startOneShard(t)
-	var shard admin.ShardStatus
-	h.waitUntil("the shard has a leader and two followers", func() bool {
-		shard = testutil.Must(h.admin.GetStatus(h.ctx)).Shards[0]
-		return shard.Serving && len(slices.DeleteFunc(shard.Replicas, func(r admin.ReplicaStatus) bool { return r.Role != "follower" })) == 2
-	})
-	survivorID := shard.Leader%3 + 1
-	connections := make([]adminConnection, 60)
-	for index := range connections {
-		connections[index] = h.connectAdmin(int(survivorID - 1))
-	}
-	body := fmt.Sprintf(`{"shard": 0, "broker": %d, "accept_data_loss": true}`, survivorID)
-	testutil.RequireNoError(t, h.Kill(cluster.Broker(shard.Leader)))
-	var calls sync.WaitGroup
-	for index, connection := range connections {
-		calls.Go(func() {
-			time.Sleep(time.Duration(index) * 15 * time.Millisecond)
-			if status := connection.callUntilFinal(http.MethodPost, admin.PathOverrides, fmt.Sprint("call ", index), body); status != http.StatusConflict {
-				t.Errorf("call %d has status %d, expected a conflict", index, status)
-			}
-		})
-	}
-	calls.Wait()
-	testutil.RequireEqual(t, "generation", testutil.Must(h.admin.GetStatus(h.ctx)).Shards[0].Generation, shard.Generation)
 }

@@ -109,8 +109,6 @@ func TestCommandsDoNotTrustAnIsolatedBroker(t *testing.T) {
 	}
 	views := h.admin.ListStatusViews(h.ctx)
 	testutil.RequireEqual(t, "admin address of the worst view", views[len(views)-1].AdminAddress, h.Config.Brokers[2].AdminAddress)
-	_, err := h.admin.OverrideShard(h.ctx, admin.Override{Shard: 0, Broker: 3, AcceptDataLoss: true})
-	requireCode(t, err, protocol.CodeConflict)
 }
 
 func TestRolloutIsStoredDespiteAnIsolatedBroker(t *testing.T) {

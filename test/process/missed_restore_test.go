@@ -3,19 +3,16 @@ package process_test
 import (
 	"bufio"
 	"context"
-	"errors"
 	"net/http"
 	"os"
 	"os/exec"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/load/cluster"
 	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -60,16 +57,16 @@ func TestHostsThatMissedARestoreServeNoCallerThatKnowsIt(t *testing.T) {
 	earlierToken := h.connectAdmin(0).token
 	restored := h.restoreElsewhere()
 
-	// Each command retries for up to 30 s.
-	var commands sync.WaitGroup
-	for _, line := range []string{"deposit alice 500 --reference a", "deposit alice 500 --reference b --admin-token " + earlierToken, "backup --admin-token " + earlierToken} {
-		commands.Go(func() {
-			if output, err := h.runCommandIn(restored, line); err == nil || !strings.Contains(output, "Stop the broker if it has missed that restore") {
-				t.Errorf("%.45s ended with %v, expected a refusal that names the restore: %s", line, err, output)
-			}
-		})
+	// The command retries for up to 30 s.
+	for line, expected := range map[string]string{
+		"deposit alice 500 --reference a":                               "Stop the broker if it has missed that restore",
+		"deposit alice 500 --reference b --admin-token " + earlierToken: "the admin token is from before restore",
+		"backup --admin-token " + earlierToken:                          "the admin token is from before restore",
+	} {
+		if output, err := h.runCommandIn(restored, line); err == nil || !strings.Contains(output, expected) {
+			t.Errorf("%.45s ended with %v, expected a refusal with %q: %s", line, err, expected, output)
+		}
 	}
-	commands.Wait()
 	laterToken := testutil.Must(h.runCommandIn(restored, "admin-token billing --roles billing"))
 	if status := h.postDeposit(laterToken, "alice"); status != http.StatusServiceUnavailable {
 		t.Errorf("a token from after the restore got status %d, expected 503", status)
@@ -89,25 +86,23 @@ func TestHostsThatMissedARestoreServeNoCallerThatKnowsIt(t *testing.T) {
 	})
 }
 
-func TestHostsOfTheReleaseThatMissedARestoreRefuseALaterToken(t *testing.T) {
+// Hosts that have missed a restore cannot tell it from a partition, so they serve a caller that has missed it too. The
+// bound is that such a write never reaches the restored ledger, and that the caller's first request there tells it so.
+func TestOnlyHostsThatMissedARestoreAcceptAnEarlierToken(t *testing.T) {
 	t.Parallel()
-	h := startClusterWith(t, cluster.Options{GatewayCount: 1, Executable: clustertest.BuildRelease(t), Configure: func(settings *config.Cluster) { settings.ShardCount = 1 }})
-	h.createAccount(payword.Cash, 1000)
-	laterToken := testutil.Must(h.runCommandIn(h.restoreElsewhere(), "admin-token billing --roles billing"))
-	testutil.RequireEqual(t, "status of a token from after the restore", h.postDeposit(laterToken, "alice"), http.StatusUnauthorized)
-}
+	h := startOneShard(t)
+	earlierToken := h.connectAdmin(0).token
+	restored := h.restoreElsewhere()
+	testutil.RequireEqual(t, "status from the hosts that missed the restore", h.postDeposit(earlierToken, "alice"), http.StatusOK)
 
-// Neither the caller nor the brokers have received anything since the restore.
-func TestHostsThatMissedARestoreTakeNoDepositWithAnEarlierToken(t *testing.T) {
-	t.Parallel()
-	h := startCluster(t)
-	h.restoreElsewhere()
-	var violation error
-	const body = `{"items": [{"account": "alice", "amount": 500, "class": "cash", "reference": "late"}]}`
-	if h.connectAdmin(0).callUntilFinal(http.MethodPost, "/v1/deposits", "late", body) == http.StatusOK {
-		violation = errors.New("the ledger from before the restore has acknowledged a deposit")
-	}
-	testutil.ExpectBug(t, "K70", violation)
+	h.applyToBrokers(h.Kill)
+	h.applyToBrokers(h.WipeDisk)
+	copyPaths(t, h.Config.Directory, os.DirFS(restored), config.FileName, "data")
+	h.restartBrokers()
+	testutil.RequireEqual(t, "status from the restored brokers", h.postDeposit(earlierToken, "alice"), http.StatusUnauthorized)
+	testutil.RequireEqual(t, "cash", testutil.Must(h.admin.GetBalances(h.ctx, []string{"alice"}))[0].Cash, 0)
+	h.requireOutput("deposit alice 500 --reference alice", true, "Credited")
+	h.requireBalancedAudit()
 }
 
 func TestGatewayFollowsARestoreOnNewHosts(t *testing.T) {

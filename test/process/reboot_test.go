@@ -101,7 +101,6 @@ func TestStatusGivesTheLosslessRecoveryFirst(t *testing.T) {
 	}
 	h.rebootBroker(2)
 	h.waitForOutput("status", advice)
-	h.requireOutput("broker override 1", false, advice)
 
 	testutil.RequireNoError(t, h.WipeDisk(cluster.Broker(3)))
 	h.rebootBroker(3)

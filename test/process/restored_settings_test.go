@@ -113,38 +113,6 @@ func TestKillSwitchOutlastsARestoreThatLosesIt(t *testing.T) {
 	h.waitForMetadata(late, "rollout 100", func(metadata *wire.Metadata) bool { return metadata.RolloutPercent == 100 })
 }
 
-// abandonRestore returns from the first restore to the data directories in earlierPath.
-func (h *harness) abandonRestore(earlierPath string) {
-	h.t.Helper()
-	h.applyToBrokers(h.Kill)
-	testutil.RequireNoError(h.t, os.RemoveAll(h.Config.ResolvePath("data")))
-	testutil.RequireNoError(h.t, os.Rename(earlierPath, h.Config.ResolvePath("data")))
-	abandoned := testutil.Must(config.Load(h.Config.Directory))
-	abandoned.Restore, abandoned.OverrideGeneration = config.Restore{}, abandoned.Restore.Generation
-	testutil.RequireNoError(h.t, abandoned.Save())
-	h.restartBrokers()
-}
-
-func TestGatewayFollowsAnAbandonedRestore(t *testing.T) {
-	t.Parallel()
-	h := startCluster(t)
-	surviving, earlierPath := h.connectRouter(), filepath.Join(t.TempDir(), "data")
-	separateDirectory := t.TempDir()
-	copyPaths(t, separateDirectory, os.DirFS(h.Config.Directory), config.FileName, "keys")
-	withUnchangedFile := h.connectRouterOf(testutil.Must(config.Load(separateDirectory)))
-	h.requireOutput("backup", true, "Archived")
-	h.applyToBrokers(h.Kill)
-	testutil.RequireNoError(t, os.Rename(h.Config.ResolvePath("data"), earlierPath))
-	h.requireOutput("restore", true, "Restored")
-	h.restartBrokers()
-	h.changePrice(surviving, 110)
-	h.changePrice(withUnchangedFile, 115)
-
-	h.abandonRestore(earlierPath)
-	h.changePrice(surviving, 120)
-	h.changePrice(withUnchangedFile, 125)
-}
-
 func TestRestoreFollowsTheCurrentBrokersAndKeys(t *testing.T) {
 	t.Parallel()
 	h := startCluster(t)

@@ -10,6 +10,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/load/cluster"
+	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/storage/history"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -17,7 +18,11 @@ import (
 
 // startWithDiskCopies starts a cluster of one shard, and returns it with the function that rolls all disks back to this moment.
 func startWithDiskCopies(t *testing.T) (h *harness, rollBack func()) {
-	h = startClusterWith(t, cluster.Options{GatewayCount: gatewayCount, Configure: func(settings *config.Cluster) {
+	return startExecutableWithDiskCopies(t, clustertest.BuildExecutable(t))
+}
+
+func startExecutableWithDiskCopies(t *testing.T, executable string) (h *harness, rollBack func()) {
+	h = startClusterWith(t, cluster.Options{GatewayCount: gatewayCount, Executable: executable, Configure: func(settings *config.Cluster) {
 		settings.ShardCount, settings.Broker.RuntimeDirectory = 1, "none"
 	}})
 	h.createAccount(payword.Cash, 1)
@@ -86,14 +91,15 @@ func TestGatewayFollowsTheSettingsOfRolledBackDisks(t *testing.T) {
 	h.changePrice(surviving, 150)
 }
 
-// An accepted rollback is the one way to archive a deposit twice with unchanged programs.
+// The backup of release 0.5.0 could accept a rollback, and so its archives can have a deposit twice.
 func TestReconcileReportsARepeatWhoseFirstEventPrecedesSince(t *testing.T) {
 	t.Parallel()
-	h, rollBack := startWithDiskCopies(t)
+	release := clustertest.BuildRelease(t)
+	h, rollBack := startExecutableWithDiskCopies(t, release)
 	path := filepath.Join(t.TempDir(), "deposits.csv")
 	testutil.RequireNoError(t, os.WriteFile(path, []byte("account,amount,class,reference\nalice,1000,cash,card-1\n"), 0o600))
 	h.requireOutput("deposit --csv "+path, true, "Applied 1 deposits")
-	h.requireOutput("backup", true, "Archived")
+	h.requireSuccessOf(release, "backup")
 	archivedIndex, since := h.readLastIndex(), time.Now().UTC().Format(time.RFC3339Nano)
 	rollBack()
 	h.waitUntil("the shard has passed the archive", func() bool {
@@ -101,6 +107,7 @@ func TestReconcileReportsARepeatWhoseFirstEventPrecedesSince(t *testing.T) {
 		return h.readLastIndex() > archivedIndex
 	})
 	h.requireOutput("deposit --csv "+path, true, "Applied 1 deposits")
-	h.requireOutput("backup --accept-data-loss", true, "Archived")
+	h.requireOutput("backup --accept-data-loss", false, "it has been removed. To keep rolled-back disks")
+	h.requireSuccessOf(release, "backup --accept-data-loss")
 	h.requireOutput("reconcile --since "+since+" "+path, false, `"cause":"repeated"`)
 }

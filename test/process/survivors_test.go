@@ -41,6 +41,7 @@ func TestDiskFromBeforeARestoreIsRefused(t *testing.T) {
 		}
 		h.applyToBrokers(h.WipeDisk)
 		h.requireOutput("restore", true, "Restored")
+		h.followRestore()
 		for id := range uint16(2) {
 			testutil.RequireNoError(t, h.Restart(cluster.Broker(id+1)))
 		}
@@ -98,6 +99,7 @@ func TestRestoreWithAHostDownSaysHowToServe(t *testing.T) {
 	h.applyToBrokers(h.Kill)
 	h.applyToBrokers(h.WipeDisk)
 	h.requireOutput("restore", true, "If a listed host is down, start its broker on another host")
+	h.followRestore()
 	testutil.RequireNoError(t, errors.Join(h.WipeDisk(down), h.Restart(cluster.Broker(1)), h.Restart(cluster.Broker(2))))
 	h.waitUntil("status fails with the advice", func() bool {
 		output, err := h.runCommand("status")

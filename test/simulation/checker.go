@@ -14,8 +14,6 @@ type checker struct {
 	// requests finds a proposal by its entry, which is unique.
 	requests map[string]*request
 	model    model
-	// disabled is set for an operator override, which may rewrite history.
-	disabled bool
 }
 
 type history struct {
@@ -37,9 +35,6 @@ func newChecker(s *simulation) checker {
 // checkEntry runs after each entry on each replica. An entry that is lost after
 // any replica applied it, acknowledged or not, shows up here as a different digest.
 func (c *checker) checkEntry(m *machine, index uint64, entry []byte, proposalContext any) {
-	if c.disabled {
-		return
-	}
 	h, proposed := &c.histories[m.group], c.requests[string(entry)]
 	if proposed == nil || proposed.group != m.group || proposalContext != nil && proposalContext != proposed {
 		c.failf("group %d applied at index %d an entry or a context that was not proposed together", m.group, index)
@@ -79,7 +74,7 @@ func (c *checker) checkOutcome(proposed *request, m *machine, err error) {
 		c.count("proposal refused")
 		proposed.refused = true
 	}
-	if !c.disabled && (err == nil && !proposed.committed || proposed.refused && proposed.committed) {
+	if err == nil && !proposed.committed || proposed.refused && proposed.committed {
 		c.failf("a proposal to group %d ended with error %v, but committed is %t", proposed.group, err, proposed.committed)
 	}
 }
@@ -88,14 +83,14 @@ func (c *checker) checkOutcome(proposed *request, m *machine, err error) {
 func (c *checker) startRead(group core.GroupID) func(*machine) {
 	expectedCount := c.histories[group].acknowledgedCount
 	return func(m *machine) {
-		if c.count("read served"); !c.disabled && m.progress.EntryCount < expectedCount {
+		if c.count("read served"); m.progress.EntryCount < expectedCount {
 			c.failf("stale read: group %d answered after %d entries, but %d were acknowledged before the read", group, m.progress.EntryCount, expectedCount)
 		}
 	}
 }
 
 func (c *checker) checkLeader(node core.NodeID, status core.GroupStatus) {
-	if !status.Serving || c.disabled {
+	if !status.Serving {
 		return
 	}
 	leaders := c.histories[status.Group].leaderByTerm

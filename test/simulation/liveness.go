@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/ledger"
-	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/replica/core"
 )
 
@@ -167,7 +166,7 @@ func (s *simulation) checkFinalBalances() {
 func (s *simulation) runLastScenario() {
 	if s.layout.ReplicaCount > 1 {
 		s.workload.active = true
-		choose(s, s.checkFailover, s.checkFailover, s.checkSlowDisk, s.checkOverride)()
+		choose(s, s.checkFailover, s.checkFailover, s.checkSlowDisk)()
 	}
 }
 
@@ -225,51 +224,4 @@ func (s *simulation) checkFailover() {
 		func() { leader.shards[group].busyUntil = s.now + time.Hour },
 		func() { leader.diskHungUntil = s.now + time.Hour })()
 	s.waitForAcknowledgement(failoverTimeout, group)
-}
-
-// checkOverride cuts all power while the replicas differ, restarts a group from
-// one of them, and requires that the others are rebuilt to the same state.
-func (s *simulation) checkOverride() {
-	s.checkConvergence()
-	group := core.GroupID(s.random.IntN(s.layout.GroupCount))
-	_, status := s.findLeader(group)
-	survivor := s.servers[choose(s, status.Voters...)-1]
-	s.logger.Info("override", "group", group, "target", survivor.id)
-	s.count("override")
-	s.network.isolate(survivor.id, s.drawBool(0.5), s.drawBool(0.5))
-	s.runFor(s.drawDuration(0, time.Second))
-	for _, target := range s.servers {
-		target.cutPower()
-	}
-	clear(s.network.blocked)
-	s.runFor(maxLateDelay)
-	s.checker.disabled, s.workload.active = true, false
-	survivor.start()
-	s.runFor(time.Second)
-	p, r := survivor.process, s.newRequest(group)
-	if !p.core.HasState(group) {
-		return // the replica moved away meanwhile
-	}
-	r.batch.Append(&op.StartGeneration{Generation: 1})
-	p.step(func() {
-		if err := p.core.Override(group, [][]byte{p.finishEntry(r)}, func(error) {}); err != nil {
-			s.failf("override of group %d on node %d failed: %v", group, p.id, err)
-		}
-	})
-	s.waitForAcknowledgement(convergenceTimeout, group)
-	s.startAllServers()
-	s.waitUntil(convergenceTimeout, func() string {
-		if unmet := s.findUnreadyServer(); unmet != "" {
-			return unmet
-		}
-		leader, _ := s.findLeader(group)
-		expected := leader.shards[group].machine.progress
-		for _, target := range s.servers {
-			m := target.process.shards[group].machine
-			if target.process.core.HasState(group) && (m.progress != expected || m.shard.Status().Generation != 1) {
-				return fmt.Sprintf("node %d has %+v in generation %d, expected %+v in generation 1", target.id, m.progress, m.shard.Status().Generation, expected)
-			}
-		}
-		return ""
-	})
 }

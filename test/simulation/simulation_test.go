@@ -64,7 +64,7 @@ func checkCoverage(t *testing.T, counts map[string]int) {
 	names := []string{
 		"proposal acknowledged", "proposal refused", "proposal unknown", "read served",
 		"redemption ok", "redemption already_final", "redemption expired", "snapshot received", "snapshot found corrupt",
-		"data loss repaired under faults", "member changed", "failover", "slow leader", "override", "writes held",
+		"data loss repaired under faults", "member changed", "failover", "slow leader", "writes held",
 	}
 	for _, kind := range new(simulation).listFaults() {
 		names = append(names, "fault: "+kind.name)

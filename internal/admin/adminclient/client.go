@@ -64,8 +64,6 @@ type Client struct {
 
 	addresses []string
 	restore   config.Restore
-	// override is the value of admin.HeaderOverride, or empty.
-	override string
 	// directory has the configuration file.
 	directory string
 	getToken  func() (string, error)
@@ -85,9 +83,12 @@ func New(cluster *config.Cluster, token string) (*Client, error) {
 	}
 	getToken := func() (string, error) { return token, nil }
 	if token == "" {
-		if getToken, err = newLocalTokenSource(cluster); err != nil {
-			return nil, err
-		}
+		getToken, err = newLocalTokenSource(cluster)
+	} else {
+		err = checkTokenRestore(cluster, token)
+	}
+	if err != nil {
+		return nil, err
 	}
 	client := &Client{RetryTimeout: DefaultRetryTimeout, restore: cluster.Restore, directory: cluster.Directory, probeTLS: tlsConfig, getToken: getToken, http: &http.Client{
 		Transport: &http.Transport{
@@ -98,7 +99,6 @@ func New(cluster *config.Cluster, token string) (*Client, error) {
 			DisableKeepAlives: true,
 		},
 	}}
-	client.override = cluster.GetMinGenerations().Format()
 	for _, broker := range cluster.Brokers {
 		client.addresses = append(client.addresses, broker.AdminAddress)
 	}
@@ -227,17 +227,6 @@ func (c *Client) RemoveBroker(ctx context.Context, id uint16) error {
 	return err
 }
 
-// OverrideShard forces a shard that waits for lost replicas to serve again.
-func (c *Client) OverrideShard(ctx context.Context, override admin.Override) (*admin.OverrideResult, error) {
-	// A broker that is cut off cannot know that the others serve the shard.
-	for _, view := range c.ListStatusViews(ctx) {
-		if view.Status != nil && int(override.Shard) < len(view.Status.Shards) && view.Status.Shards[override.Shard].Leader != 0 {
-			return nil, protocol.Errorf(protocol.CodeConflict, "shard %d is served by broker %d and needs no override", override.Shard, view.Status.Shards[override.Shard].Leader)
-		}
-	}
-	return Call[admin.OverrideResult](ctx, c, http.MethodPost, admin.PathOverrides, override)
-}
-
 // SendWrites applies items, and returns one result for each.
 func SendWrites[Item admin.Write](ctx context.Context, c *Client, items []Item) ([]admin.Result, error) {
 	var item Item
@@ -328,7 +317,7 @@ func (c *Client) send(ctx context.Context, method, target, callID string, body [
 	go c.watchBroker(ctx, request.URL.Host, cancel)
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set(admin.HeaderCallID, callID)
-	response, err := c.sendRequest(c.http, request)
+	response, err := c.http.Do(request)
 	if operation, ok := errors.AsType[*net.OpError](err); ok && operation.Op == "dial" {
 		return false, protocol.Errorf(protocol.CodeUnavailable, "%v", err)
 	}

@@ -228,7 +228,7 @@ func (f *FeedClient) requestFromBroker(ctx context.Context, target string, timeo
 	if err != nil {
 		return err
 	}
-	response, err := f.client.sendRequest(f.http, request)
+	response, err := f.http.Do(request)
 	if err != nil {
 		return err
 	}

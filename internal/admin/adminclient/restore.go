@@ -1,28 +1,22 @@
 package adminclient
 
 import (
-	"fmt"
-	"net/http"
+	"github.com/golang-jwt/jwt/v5"
 
-	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/config/auth"
 )
 
-// sendRequest is httpClient.Do, but takes no answer from a broker that has missed the restore of the configuration.
-// Such a broker refuses the request because of its header, unless its release is from before 0.5.0.
-func (c *Client) sendRequest(httpClient *http.Client, request *http.Request) (*http.Response, error) {
-	if c.override != "" {
-		request.Header.Set(admin.HeaderOverride, c.override)
+// checkTokenRestore refuses a token from before the restore of cluster. The restored brokers refuse it too,
+// but hosts that have missed the restore would acknowledge its writes.
+func checkTokenRestore(cluster *config.Cluster, token string) error {
+	var claims auth.Claims
+	if _, _, err := jwt.NewParser().ParseUnverified(token, &claims); err != nil {
+		return nil // Every broker refuses such a token, and says why.
 	}
-	if c.restore == (config.Restore{}) {
-		return httpClient.Do(request)
+	issued, err := config.ParseRestore(claims.Restore)
+	if order := cluster.Restore.Compare(issued); err == nil && (order == config.EarlierRestore || order == config.ConflictingRestore) {
+		return config.DescribeOutdatedToken(cluster.Restore)
 	}
-	request.Header.Set(admin.HeaderRestore, c.restore.String())
-	response, err := httpClient.Do(request)
-	if err == nil && response.Header.Get(admin.HeaderRestore) == "" {
-		response.Body.Close()
-		return nil, fmt.Errorf("the response of %s (status %d) has no header %s, so it is not from a broker of restore %v",
-			request.URL.Host, response.StatusCode, admin.HeaderRestore, c.restore)
-	}
-	return response, err
+	return nil
 }

@@ -81,33 +81,3 @@ func (s *Server) handleDeleteGatewayHost(request *http.Request, log *writeLog) (
 		return s.options.Backend.RemoveGatewayHost(request.Context(), request.PathValue("address"))
 	})
 }
-
-func (s *Server) handleOverride(request *http.Request, log *writeLog) (any, *protocol.Error) {
-	var override admin.Override
-	if failure := httpjson.ReadStrictBody(request, admin.MaxBodySize, &override); failure != nil {
-		return nil, failure
-	}
-	if shardCount := s.options.Cluster.ShardCount; override.Shard >= shardCount {
-		return nil, protocol.Errorf(protocol.CodeInvalidArgument, "shard %d is not below the shard count %d", override.Shard, shardCount)
-	}
-	if !override.AcceptDataLoss {
-		return nil, protocol.Errorf(protocol.CodeInvalidArgument,
-			"accept_data_loss must be true: acknowledged writes of shard %d that broker %d lacks are lost permanently", override.Shard, override.Broker)
-	}
-	log.recordStart("override", override)
-	ctx, write := request.Context(), identifyCall(request, override, override.Shard)
-	if result, code := s.options.Backend.ReadOverride(ctx, override, write.WriteID); code != protocol.CodeOK {
-		return nil, newStoredRefusal(code)
-	} else if result != nil {
-		return result, nil
-	}
-	result, refusal := s.options.Backend.OverrideShard(ctx, override, write.WriteID)
-	if refusal == nil || refusal.Reason.Retryable() {
-		return result, refusal
-	}
-	// Only a shard that serves can store the refusal. Until it does, another attempt may take effect.
-	if stored := s.decideCall(ctx, &write, refusal); stored != nil && !stored.Reason.Retryable() {
-		return nil, stored
-	}
-	return nil, protocol.Errorf(protocol.CodeUnknown, "%s; another attempt of this call may take effect", refusal.Message)
-}

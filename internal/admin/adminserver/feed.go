@@ -18,8 +18,6 @@ import (
 
 // FeedBackend gives access to the broker's own replicas.
 type FeedBackend interface {
-	// GetReplicaGeneration returns the generation that the broker's own replica of shard has applied.
-	GetReplicaGeneration(shard uint16) uint16
 	// ReadPosition is a linearizable read. It fails unless the broker leads shard.
 	ReadPosition(shard uint16) (ledger.Position, *protocol.Error)
 	// TakeSnapshot and TakeArchiveSnapshot are linearizable reads. They fail unless the broker leads shard.
@@ -50,13 +48,9 @@ func (s *Server) addFeed() {
 		s.mux.HandleFunc("GET "+admin.PathShards+"{shard}/"+resource, func(writer http.ResponseWriter, request *http.Request) {
 			writer.Header().Set("Content-Type", "application/octet-stream")
 			var shard uint16
-			claims, failure := s.authorize(request, []auth.Role{auth.RoleBackup, auth.RoleBilling, auth.RoleOperator})
+			_, failure := s.authorize(request, []auth.Role{auth.RoleBackup, auth.RoleBilling, auth.RoleOperator})
 			if failure == nil {
 				shard, failure = s.parseShard(request.PathValue("shard"))
-			}
-			// The list of brokers is how a client finds the overridden one.
-			if failure == nil && resource != "brokers" {
-				failure = s.checkReplicaGeneration(request, claims, shard)
 			}
 			if failure == nil {
 				failure = serve(writer, request, shard)

@@ -3,36 +3,36 @@ package adminserver
 import (
 	"net/http"
 
-	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// serveRequest serves every route. The header tells a caller that checkRestore exists in this release.
+// restoreHeader is in every response. In a restored cluster, the backup and the commands of release 0.5.0 take no
+// response without it, and they keep running while the brokers are upgraded.
+const restoreHeader = "Chunkpay-Restore"
+
+// serveRequest serves every route.
 func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
-	writer.Header().Set(admin.HeaderRestore, s.options.Cluster.Restore.String())
+	writer.Header().Set(restoreHeader, s.options.Cluster.Restore.String())
 	s.mux.ServeHTTP(writer, request)
 }
 
-// checkRestore refuses a request whose header or token names a restore that this broker has missed, because the restored
-// ledger would never get its writes. The code is retryable, so that the caller goes on to a restored broker.
-func (s *Server) checkRestore(request *http.Request, claims *auth.Claims) *protocol.Error {
-	cluster := s.options.Cluster
-	if text := request.Header.Get(admin.HeaderRestore); text != "" {
-		caller, err := config.ParseRestore(text)
-		if err != nil {
-			return protocol.Errorf(protocol.CodeInvalidArgument, "header %s is %.80q, expected GENERATION-ID", admin.HeaderRestore, text)
-		}
-		if !cluster.Restore.CanServe(caller) {
-			return protocol.Errorf(protocol.CodeUnavailable, "the caller's %s names restore %v, and this broker has restore %v. Stop the broker if it has missed that restore; "+
-				"correct the table [restore] if that restore has been abandoned", config.FileName, caller, cluster.Restore)
-		}
+// checkRestore accepts only a token of this broker's history. Hosts that have missed a restore would acknowledge writes
+// with a token from before it, so the restored brokers refuse such a token, which makes its holder replace it.
+// If this broker may be the outdated side, the code is retryable, and the caller goes on to another broker.
+func (s *Server) checkRestore(claims *auth.Claims) *protocol.Error {
+	issued, err := config.ParseRestore(claims.Restore)
+	if err != nil {
+		return protocol.Errorf(protocol.CodeUnauthenticated, "the token's claim restore is %.80q, expected GENERATION-ID", claims.Restore)
 	}
-	// The tokens of an abandoned restore stay valid. OverrideGeneration records its generation.
-	if issued, err := config.ParseRestore(claims.Restore); err == nil && !cluster.Restore.CanServe(issued) && issued.Generation > cluster.OverrideGeneration {
-		return protocol.Errorf(protocol.CodeUnavailable, "the token was issued after restore %v, and this broker has restore %v. Stop the broker if it has missed that restore; "+
-			"otherwise issue a new token", issued, cluster.Restore)
+	switch own := s.options.Cluster.Restore; own.Compare(issued) {
+	case config.SameRestore:
+		return nil
+	case config.EarlierRestore:
+		return protocol.Errorf(protocol.CodeUnauthenticated, "%v", config.DescribeOutdatedToken(own))
+	default:
+		return protocol.Errorf(protocol.CodeUnavailable, "the token was issued after restore %v, and this broker has restore %v. "+
+			"Stop the broker if it has missed that restore; otherwise issue a new token", issued, own)
 	}
-	return nil
 }

@@ -21,7 +21,6 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/sys/filelimit"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
-	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -57,16 +56,11 @@ type Backend interface {
 	// The function sets no member if the members have changed since, so it is safe however long it is delayed.
 	PrepareBrokerChange(ctx context.Context, id uint16, change *admin.BrokerChange) func() *protocol.Error
 	RemoveGatewayHost(ctx context.Context, adminAddress string) *protocol.Error
-	// ReadOverride returns the result or the refusal that the broker of override has under id, or nil and protocol.CodeOK.
-	ReadOverride(ctx context.Context, override admin.Override, id op.WriteID) (*admin.OverrideResult, protocol.Code)
-	// OverrideShard stores its success under id in the shard, and has no effect if the broker of override finds an outcome there.
-	OverrideShard(ctx context.Context, override admin.Override, id op.WriteID) (*admin.OverrideResult, *protocol.Error)
 }
 
 // Router is the part of router.Router that a Server uses.
 type Router interface {
 	CallAll(ctx context.Context, requests []router.Request) []protocol.RawMessage
-	RequireGenerations(generations config.ShardGenerations) (release func(), err error)
 }
 
 // Options configures a Server.
@@ -118,7 +112,6 @@ func (s *Server) listRoutes() []route {
 		{"PUT " + admin.PathBrokers + "{id}", operator, s.handlePutBroker},
 		{"DELETE " + admin.PathBrokers + "{id}", operator, s.handleDeleteBroker},
 		{"DELETE " + admin.PathGatewayHosts + "{address}", operator, s.handleDeleteGatewayHost},
-		{"POST " + admin.PathOverrides, operator, s.handleOverride},
 		{"GET " + admin.PathAccounts + "{account}", accountReaders, s.handleAccount},
 		{"GET " + admin.PathAccounts + "{account}/escrow", accountReaders, s.handleEscrow},
 		{"GET " + admin.PathAccounts + "{account}/statement", accountReaders, s.handleStatement},
@@ -204,7 +197,7 @@ func (s *Server) authorize(request *http.Request, roles []auth.Role) (*auth.Clai
 	}
 	claims, failure := s.options.Verifier.VerifyToken(token)
 	if failure == nil {
-		failure = s.checkRestore(request, claims)
+		failure = s.checkRestore(claims)
 	}
 	if failure == nil && !slices.ContainsFunc(roles, claims.HasRole) {
 		return nil, protocol.Errorf(protocol.CodeForbidden, "token of %q has roles %v, but the operation needs one of %v", claims.Subject, claims.Roles, roles)
@@ -239,23 +232,10 @@ func (s *Server) serveRoute(next route, request *http.Request) (any, *protocol.E
 	case <-request.Context().Done():
 		return nil, protocol.NewError(protocol.CodeOverloaded)
 	}
-	release, failure := s.excludeGivenUpLeaders(request, claims)
-	defer release()
-	if failure != nil {
-		return nil, failure
-	}
 	log := writeLog{actor: claims.Subject, output: s.options.LogOutput, logger: s.options.Logger.With("actor", claims.Subject, "operation", request.Method+" "+request.URL.Path)}
 	// The leader of each shard verifies the token again.
 	token, _ := httpjson.ReadBearerToken(request) // authorize has read it.
 	response, failure := next.handle(request.WithContext(router.WithAdminToken(request.Context(), token)), &log)
-	if isRead && failure == nil {
-		// Some reads bypass the router, and given-up disks may have elected their leader while one waited.
-		releaseAgain, refusal := s.excludeGivenUpLeaders(request, claims)
-		releaseAgain()
-		if refusal != nil {
-			response, failure = nil, refusal
-		}
-	}
 	return response, log.recordOutcome(failure)
 }
 

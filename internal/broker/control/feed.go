@@ -35,30 +35,18 @@ func (c *Service) flushSpools(ctx context.Context) {
 }
 
 // readLinearizably calls read on the shard's apply goroutine, after a ReadIndex barrier.
-// It fails on a disk that an override has given up, whose replica can still lead.
 func (c *Service) readLinearizably(shard uint16, read func(*ledger.Shard)) *protocol.Error {
 	done := make(chan error, 1)
-	var generationErr error
 	c.Node.Read(replica.GroupID(shard), func(err error) {
 		if err == nil {
-			if generationErr = c.Cluster.CheckLeaderGeneration(shard, c.GetReplicaGeneration(shard)); generationErr == nil {
-				read(c.Shards[shard].Ledger)
-			}
+			read(c.Shards[shard].Ledger)
 		}
 		done <- err
 	})
 	if err := <-done; err != nil {
 		return protocol.Errorf(shardstate.ClassifyReplicaError(err), "broker %d: %v", c.BrokerID, err)
 	}
-	if generationErr != nil {
-		return protocol.Errorf(protocol.CodeUnavailable, "broker %d: %v", c.BrokerID, generationErr)
-	}
 	return nil
-}
-
-// GetReplicaGeneration implements adminserver.FeedBackend.
-func (c *Service) GetReplicaGeneration(shard uint16) uint16 {
-	return c.Shards[shard].Ledger.Position().Generation
 }
 
 // ReadPosition implements adminserver.FeedBackend.

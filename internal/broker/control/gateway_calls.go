@@ -25,10 +25,6 @@ func defineGatewayMethod[Argument, Result any](
 	})
 }
 
-var _ = defineGatewayMethod(wire.MethodReadOverrideGeneration, func(_ context.Context, c *Service, _ struct{}) (uint16, *protocol.Error) {
-	return c.Cluster.OverrideGeneration, nil
-})
-
 // maxViewerStatements bounds the statements that a broker builds for viewers at
 // once, so that they cannot take its cores from payments.
 const maxViewerStatements = 4

@@ -3,9 +3,7 @@ package control
 import (
 	"context"
 	"slices"
-	"time"
 
-	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/broker/shardstate"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/replica"
@@ -13,11 +11,6 @@ import (
 	"github.com/novellastream/chunkpay/internal/storage/history"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
-)
-
-const (
-	lossPollInterval = 20 * time.Millisecond
-	lossTimeout      = 3 * time.Second
 )
 
 func (c *Service) hostsReplica(shard uint16) bool {
@@ -86,23 +79,3 @@ var readAccountHistoryMethod = defineControlMethod("ReadAccountHistory", func(_ 
 	}
 	return answer
 })
-
-var listLossesMethod = defineControlMethod("ListLosses", func(_ context.Context, c *Service, shard uint16) []ledger.Loss {
-	return append([]ledger.Loss{}, c.Shards[shard].History.GetCatalog().Losses...)
-})
-
-// waitForLoss returns the time of the last entry before start on the broker id, or
-// the zero time if that broker does not apply start within lossTimeout.
-func (c *Service) waitForLoss(ctx context.Context, id uint16, start generationStart) time.Time {
-	ctx, cancel := context.WithTimeout(ctx, lossTimeout)
-	defer cancel()
-	for {
-		losses, _ := listLossesMethod.callBroker(ctx, c, id, start.Shard, protocol.CodeUnavailable) // repeated below
-		if index := slices.IndexFunc(losses, func(loss ledger.Loss) bool { return loss.Generation == start.Generation }); index >= 0 {
-			return losses[index].LostAfter
-		}
-		if sleep.For(ctx, lossPollInterval) != nil {
-			return time.Time{}
-		}
-	}
-}

@@ -3,24 +3,13 @@ package control
 import (
 	"context"
 	"errors"
-	"math"
 	"slices"
-	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
-	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/broker/shardstate"
-	"github.com/novellastream/chunkpay/internal/ledger"
-	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/replica"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/protocol"
-)
-
-const (
-	// maxElectionWait is how long an override waits for a shard that should recover without it.
-	maxElectionWait      = 8 * time.Second
-	electionPollInterval = 100 * time.Millisecond
 )
 
 // readCluster returns what a change of the brokers is decided on.
@@ -108,99 +97,10 @@ func removeBrokerAddress(brokers []wire.BrokerAddress, id uint16) []wire.BrokerA
 	return slices.DeleteFunc(slices.Clone(brokers), func(broker wire.BrokerAddress) bool { return broker.ID == id })
 }
 
-// ReadOverride implements adminserver.Backend.
-func (c *Service) ReadOverride(ctx context.Context, override admin.Override, id op.WriteID) (*admin.OverrideResult, protocol.Code) {
-	start := generationStart{Shard: override.Shard, WriteID: id}
-	// overrideMethod repeats this check, so a failed call is harmless.
-	stored, _ := readOverrideMethod.callBroker(ctx, c, override.Broker, start, protocol.CodeUnavailable)
-	if !stored.IsApplied {
-		return nil, stored.Code
-	}
-	start.Generation = stored.Generation
-	return &admin.OverrideResult{Generation: start.Generation, LostAfter: c.waitForLoss(ctx, override.Broker, start)}, protocol.CodeOK
-}
-
-// OverrideShard implements adminserver.Backend.
-func (c *Service) OverrideShard(ctx context.Context, override admin.Override, id op.WriteID) (*admin.OverrideResult, *protocol.Error) {
-	answers := c.describeBrokers(ctx)
-	status := buildShardStatus(answers, override.Shard)
-	for deadline := time.Now().Add(maxElectionWait); canElectLeader(status) && time.Now().Before(deadline); {
-		if err := sleep.For(ctx, electionPollInterval); err != nil {
-			return nil, protocol.Errorf(protocol.CodeUnavailable, "shard %d is electing a leader: %v", override.Shard, err)
-		}
-		answers = c.describeBrokers(ctx)
-		status = buildShardStatus(answers, override.Shard)
-	}
-	if status.Leader != 0 {
-		return nil, protocol.Errorf(protocol.CodeConflict, "shard %d is served by broker %d and needs no override", override.Shard, status.Leader)
-	}
-	if !slices.ContainsFunc(status.Replicas, func(r admin.ReplicaStatus) bool {
-		return r.Broker == override.Broker && r.Role != roleUnreachable && r.Role != roleAbsent
-	}) {
-		return nil, protocol.Errorf(protocol.CodeInvalidArgument, "broker %d is unreachable or has no replica of shard %d", override.Broker, override.Shard)
-	}
-	var newest uint16
-	for _, answer := range answers {
-		if answer.result.findGroup(override.Shard) != nil {
-			newest = max(newest, answer.result.Ledgers[override.Shard].Generation)
-		}
-		for _, other := range answer.result.Ledgers {
-			newest = max(newest, other.CounterpartGenerations[override.Shard])
-		}
-	}
-	if newest == math.MaxUint16 {
-		return nil, protocol.Errorf(protocol.CodeOverflow, "shard %d has reached generation %d", override.Shard, newest)
-	}
-	start := generationStart{Shard: override.Shard, Generation: max(newest+1, override.MinGeneration), WriteID: id}
-	if failure := changeOnBroker(ctx, c, override.Broker, overrideMethod, start); failure != nil {
-		return nil, failure
-	}
-	return &admin.OverrideResult{Generation: start.Generation, LostAfter: c.waitForLoss(ctx, override.Broker, start)}, nil
-}
-
-// canElectLeader reports whether a shard has no leader, although a majority of its voters takes part in elections.
-// A recovering replica counts if all others are reachable, since their replies end its recovery.
-func canElectLeader(status admin.ShardStatus) bool {
-	canRecover := !slices.ContainsFunc(status.Replicas, func(replica admin.ReplicaStatus) bool { return replica.Role == roleUnreachable })
-	voterCount, activeCount := 0, 0
-	for _, replica := range status.Replicas {
-		if replica.Role != "learner" {
-			voterCount++
-		}
-		if replica.Role == "leader" || replica.Role == "follower" || replica.Role == "candidate" || canRecover && replica.Role == "recovering" {
-			activeCount++
-		}
-	}
-	return status.Leader == 0 && 2*activeCount > voterCount
-}
-
 // memberChange is the argument of setMemberMethod.
 type memberChange struct {
 	replica.Member
 	ExpectedVersion uint64
-}
-
-// generationStart is the argument of overrideMethod.
-type generationStart struct {
-	Shard, Generation uint16
-	// WriteID is the same in all attempts of one call. Release 0.4.0 omits it.
-	WriteID op.WriteID
-}
-
-// storedOverride is what a replica has under generationStart.WriteID, with its current generation.
-type storedOverride struct {
-	IsApplied  bool
-	Code       protocol.Code
-	Generation uint16
-}
-
-func (c *Service) readOverride(start generationStart) storedOverride {
-	state := c.Shards[start.Shard].Ledger
-	if start.WriteID == (op.WriteID{}) || state.Version() < op.Version4 {
-		return storedOverride{}
-	}
-	result := state.Read(&op.GetWriteOutcome{ID: start.WriteID})
-	return storedOverride{IsApplied: result.Duplicate, Code: result.Code, Generation: state.Status().Generation}
 }
 
 var (
@@ -210,25 +110,6 @@ var (
 	})
 	removeMemberMethod = defineChangeMethod("RemoveMember", func(ctx context.Context, c *Service, id replica.NodeID) error {
 		return c.Node.RemoveMember(ctx, id)
-	})
-	readOverrideMethod = defineControlMethod("ReadOverride", func(_ context.Context, c *Service, start generationStart) storedOverride {
-		return c.readOverride(start)
-	})
-	// overrideMethod makes the broker the only voter of a shard, in a new generation.
-	overrideMethod = defineChangeMethod("Override", func(ctx context.Context, c *Service, start generationStart) error {
-		if stored := c.readOverride(start); stored.IsApplied || stored.Code != protocol.CodeOK {
-			return errors.New("another attempt of this call has ended")
-		}
-		batch := ledger.NewBatch(c.Cluster.ShardCount)
-		batch.Append(&op.StartGeneration{Generation: start.Generation})
-		if start.WriteID != (op.WriteID{}) && c.Shards[start.Shard].Ledger.Version() >= op.Version4 {
-			batch.AppendRequest(&op.Request{Operation: &op.DecideWrite{}, WriteID: start.WriteID})
-		}
-		// The loss is dated by the entry before the new generation. A deposed leader's log can end in
-		// entries that are later than the lost writes, so an empty one repeats the last committed time.
-		committed := c.Shards[start.Shard].Ledger.Snapshot()
-		defer committed.Release()
-		return c.Node.Override(ctx, replica.GroupID(start.Shard), shardstate.BuildCheckpointEntry(committed.Time()), batch.Finish(c.Clock.Now(), ledger.DefaultTariff()))
 	})
 )
 

@@ -3,7 +3,6 @@ package control
 import (
 	"context"
 	"log/slog"
-	"strings"
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/admin"
@@ -59,18 +58,4 @@ func TestDelayedAttemptOfAnAdditionIsNotRefused(t *testing.T) {
 
 	failure = c.setBroker(t.Context(), 3, admin.BrokerChange{Address: added.Address}, readSettings(), leader)
 	testutil.RequireEqual(t, "code of a used address", failure.Reason, protocol.CodeInvalidArgument)
-}
-
-func TestOverrideWaitsForRebootedReplicasThatCanRecover(t *testing.T) {
-	for roles, expected := range map[string]bool{
-		"recovering recovering recovering": true, "recovering recovering follower": true, "recovering damaged candidate": true,
-		"follower candidate unreachable": true, "recovering recovering unreachable": false, "follower recovering unreachable": false,
-		"recovering damaged damaged": false, "recovering absent absent": false, "candidate unreachable unreachable": false,
-	} {
-		var status admin.ShardStatus
-		for role := range strings.FieldsSeq(roles) {
-			status.Replicas = append(status.Replicas, admin.ReplicaStatus{Role: role})
-		}
-		testutil.RequireEqual(t, "canElectLeader with "+roles, canElectLeader(status), expected)
-	}
 }

@@ -28,11 +28,6 @@ func (c *Service) describeReplicas() replica.Status {
 	status := c.Node.Status()
 	for index := range status.Groups {
 		group := &status.Groups[index]
-		if group.Serving && c.Cluster.GetMinGenerations() != nil {
-			if err := c.Cluster.CheckLeaderGeneration(uint16(group.Group), c.Shards[group.Group].Ledger.Position().Generation); err != nil {
-				group.WriteFailure = err.Error()
-			}
-		}
 		missing := &c.Shards[group.Group].Missing
 		pendingCount, unreachableCount := missing.CountFiles(shardstate.FetchPending, ""), missing.CountFiles(shardstate.FetchUnreachable, "")
 		if pendingCount+unreachableCount == 0 || group.Role == roleAbsent || group.WaitReason != "" && group.Role != roleLearner {

@@ -3,7 +3,6 @@ package pipeline
 import (
 	"bufio"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -48,8 +47,8 @@ type connection struct {
 	writeSignal chan struct{}
 	// stop ends the connection.
 	stop context.CancelFunc
-	// dividesWindow and requestsGenerations are constant after the hello.
-	dividesWindow, requestsGenerations bool
+	// dividesWindow is constant after the hello.
+	dividesWindow bool
 	// requestsTracker is constant after the hello. trackerSession is nil until the tracker is offered.
 	requestsTracker bool
 	trackerSession  atomic.Pointer[tracker.Session]
@@ -130,14 +129,6 @@ func (p *Pipeline) AcceptGateways() {
 
 // SetServing records whether the broker leads shard, and tells the routers. Calls for one shard must not be concurrent.
 func (p *Pipeline) SetServing(shard uint16, isServing, isHandover bool) {
-	if isServing {
-		generation := p.shards[shard].Ledger.Position().Generation
-		p.shards[shard].generation.Store(uint32(generation))
-		if err := p.Cluster.CheckLeaderGeneration(shard, generation); err != nil {
-			p.Logger.Error("shard is not served", "error", err)
-			isServing = false
-		}
-	}
 	if p.shards[shard].isHandover.Store(isHandover); isServing {
 		p.OfferTracker()
 	}
@@ -176,7 +167,6 @@ func (c *connection) readPackets(reader io.Reader) error {
 	}
 	c.dividesWindow = wire.HasHelloFlag(payload, wire.HelloDividesWindow)
 	c.requestsTracker = wire.HasHelloFlag(payload, wire.HelloRequestsTracker)
-	c.requestsGenerations = wire.HasHelloFlag(payload, wire.HelloRequestsGenerations)
 	c.kind = classifyConnection(c.trusted, payload)
 	defer c.register()()
 	for {
@@ -278,16 +268,12 @@ func (c *connection) send(packets []byte) {
 func (c *connection) sendLeadership() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	serving := make([]byte, len(c.pipeline.shards), 3*len(c.pipeline.shards))
+	serving := make([]byte, len(c.pipeline.shards))
 	for id, s := range c.pipeline.shards {
 		if s.IsServing() && (c.trusted || c.pipeline.acceptsGateways.Load()) {
 			if serving[id] = wire.ClaimElected; s.isHandover.Load() {
 				serving[id] = wire.ClaimHandedOver
 			}
-		}
-		// It is read after the claim, because SetServing stores it before.
-		if c.requestsGenerations {
-			serving = binary.LittleEndian.AppendUint16(serving, uint16(s.generation.Load()))
 		}
 	}
 	c.queueLocked(wire.AppendPacket(nil, wire.PacketLeadership, serving))

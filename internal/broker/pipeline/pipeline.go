@@ -126,8 +126,6 @@ type leaderState struct {
 	retirements retirementTable
 	// isHandover is true if the previous leader has handed the shard over.
 	isHandover atomic.Bool
-	// generation is that of the ledger when the broker last began to lead. Only an override, which needs a shard without a leader, changes that.
-	generation atomic.Uint32
 }
 
 // shardQueue holds the work of one shard that is in no proposal yet.

@@ -45,8 +45,6 @@ type Claims struct {
 	Roles []Role `json:"roles,omitempty"`
 	// Restore is the cluster's last restore when an admin token was issued, as GENERATION-ID, or empty.
 	Restore string `json:"restore,omitempty"`
-	// Override has the config.ShardGenerations that overrides had started by then, or is empty.
-	Override string `json:"override,omitempty"`
 }
 
 // AllowsTitle reports whether the viewer may join the swarm of title.

@@ -15,8 +15,8 @@ import (
 
 // Issuer signs tokens with Ed25519. It is safe for concurrent use.
 type Issuer struct {
-	// Restore and Override are those Claims of every token. Set them before the first use.
-	Restore, Override string
+	// Restore is that claim of every token. Set it before the first use.
+	Restore string
 
 	key              ed25519.PrivateKey
 	issuer, audience string
@@ -43,7 +43,7 @@ func (i *Issuer) IssueToken(subject string, lifetime time.Duration, claims Claim
 		Issuer: i.issuer, Audience: jwt.ClaimStrings{i.audience}, Subject: subject,
 		IssuedAt: jwt.NewNumericDate(time.Now()), ExpiresAt: jwt.NewNumericDate(time.Now().Add(lifetime)),
 	}
-	claims.Restore, claims.Override = i.Restore, i.Override
+	claims.Restore = i.Restore
 	return i.signClaims(&claims)
 }
 

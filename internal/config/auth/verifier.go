@@ -126,7 +126,6 @@ func (v *Verifier) readClaims(content jwt.MapClaims, claims *Claims) error {
 		claims.Roles = append(claims.Roles, Role(name))
 	}
 	claims.Restore, _ = content["restore"].(string)
-	claims.Override, _ = content["override"].(string)
 	for name, value := range content {
 		if value == nil || !v.isTitlesClaim(name) {
 			continue

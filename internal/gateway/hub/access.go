@@ -22,7 +22,7 @@ type frozenPage struct {
 }
 
 // precedes reports whether p comes from a former leader. The date alone does not tell, because a clock may be wrong.
-// Nor does the position, which an abandoned restore or a rollback of all disks lowers.
+// Nor does the position, which a rollback of all disks lowers.
 func (p *frozenPage) precedes(other *frozenPage) bool {
 	order, limitMillis := bytes.Compare(p.position[:], other.position[:]), other.readAtMillis
 	if order < 0 && p.position.SharesGeneration(other.position) {
@@ -101,9 +101,6 @@ func (a *accessPolicy) handleFrozenPage(message protocol.RawMessage) error {
 		page.position = wire.FrozenPosition(positions[0])
 	}
 	if a.joinContinuations(&received); page.precedes(&previous) {
-		return nil
-	}
-	if shard := uint16(received.Number / wire.FrozenPagesPerShard); a.hub.GetMinGeneration != nil && page.position.IsBeforeGeneration(a.hub.GetMinGeneration(shard)) {
 		return nil
 	}
 	if len(received.Accounts) > 0 {

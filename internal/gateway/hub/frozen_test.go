@@ -257,23 +257,3 @@ func TestLeaderThatResumesBeforeTheRepeatOfItsSuccessorUndoesNoFreeze(t *testing
 		testutil.RequireEqual(t, "frozen", f.access.isFrozen(id), true)
 	})
 }
-
-func TestDisksThatAnOverrideGaveUpUndoNoFreeze(t *testing.T) {
-	runHubTest(t, func(t *testing.T, f *hubFixture) {
-		id := deriveTestAccount("alice")
-		minGenerations := map[uint16]uint16{id.Shard(f.ShardCount): 1}
-		f.GetMinGeneration = func(shard uint16) uint16 { return minGenerations[shard] }
-		publish := func(generation uint16, accounts ...payword.AccountID) (isFrozen bool) {
-			time.Sleep(time.Second)
-			publisher := tracker.NewFrozenPublisher(f.fleet.services[0])
-			publisher.PublishShard(id.Shard(f.ShardCount), f.ShardCount, accounts, wire.NewFrozenPosition(generation, 200), time.Now())
-			publisher.SendPages()
-			f.fleet.deliverItems()
-			return f.access.isFrozen(id)
-		}
-		testutil.RequireEqual(t, "frozen by the overridden broker", publish(1, id), true)
-		testutil.RequireEqual(t, "frozen after a page of the given-up disks", publish(0), true)
-		clear(minGenerations)
-		testutil.RequireEqual(t, "frozen after the operator's return to those disks", publish(0), false)
-	})
-}

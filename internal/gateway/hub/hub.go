@@ -51,8 +51,6 @@ type Options struct {
 	// FrozenPageTimeout is how long after the first metadata a ticket waits for the list of frozen accounts.
 	// From then on, it is refused until the list arrives.
 	FrozenPageTimeout time.Duration
-	// GetMinGeneration, if not nil, returns the generation below which a leader of shard has a disk that an override has given up.
-	GetMinGeneration func(shard uint16) uint16
 }
 
 // Hub is the message logic of a gateway. It performs no I/O of its own.

@@ -86,8 +86,6 @@ type Core struct {
 	stopping          bool
 	savingSnapshot    bool
 	snapshotSendCount int
-	// While unsyncedOverrideCount is positive, the node sends nothing.
-	unsyncedOverrideCount int
 }
 
 // New returns a Core that starts from disk and from the runtime record, which

@@ -41,7 +41,7 @@ type Replica struct {
 // Membership is a committed one, or one that no other can replace (see
 // adoptStoredPromotion), so nodes can learn it from any peer. Its slices are immutable.
 type Membership struct {
-	// Epoch increases with each operator override. Logs of different epochs
+	// Epoch is 0 unless `broker override` of a release up to 0.5.0 has raised it. Logs of different epochs
 	// are unrelated.
 	Epoch uint64
 	// Version increases by 1 with each change, which adds or removes at most one voter.

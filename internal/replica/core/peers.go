@@ -84,12 +84,6 @@ func (c *Core) tickPeers() {
 }
 
 func (c *Core) flushPeers() {
-	if c.unsyncedOverrideCount > 0 {
-		for _, p := range c.peers {
-			p.outbox, p.flushDue = nil, false
-		}
-		return
-	}
 	if c.reportDue {
 		c.reportDue = false
 		c.sendReport(false)

@@ -85,15 +85,16 @@ func addOfferedNames(protocols, offered []string) []string {
 }
 
 // checkRestore refuses a broker of another restore, and a gateway of a later one, whose requests this broker must not serve.
-func (n *Network) checkRestore(connection *tls.Conn, peer config.Identity) (err error) {
-	var peerRestore config.Restore
-	if _, text, hasRestore := strings.Cut(connection.ConnectionState().NegotiatedProtocol, restoreSeparator); hasRestore {
-		if peerRestore, err = config.ParseRestore(text); err != nil {
-			return err
-		}
+// A gateway of an earlier restore is served, because gateways keep running through a restore.
+func (n *Network) checkRestore(connection *tls.Conn, peer config.Identity) error {
+	_, text, _ := strings.Cut(connection.ConnectionState().NegotiatedProtocol, restoreSeparator)
+	peerRestore, err := config.ParseRestore(text)
+	if err != nil {
+		return err
 	}
 	ownRestore := n.getRestore()
-	if peerRestore == ownRestore || peer.Role == config.RoleGateway && ownRestore.CanServe(peerRestore) {
+	order := ownRestore.Compare(peerRestore)
+	if order == config.SameRestore || order == config.EarlierRestore && peer.Role == config.RoleGateway {
 		return nil
 	}
 	return &OtherRestoreError{peer, peerRestore, ownRestore}

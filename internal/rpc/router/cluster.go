@@ -19,7 +19,7 @@ func Connect(cluster *config.Cluster, network *mtls.Network, options Options) *R
 	// brokerIDs maps each address to the ID that its certificate must name.
 	var brokerIDs sync.Map
 	options.ShardCount, options.Addresses = cluster.ShardCount, nil
-	options.Window, options.minGenerations = cluster.Broker.BatchWindow, cluster.GetMinGenerations()
+	options.Window = cluster.Broker.BatchWindow
 	for _, broker := range cluster.Brokers {
 		brokerIDs.Store(broker.Address, broker.ID)
 		options.Addresses = append(options.Addresses, broker.Address)
@@ -46,21 +46,8 @@ func Connect(cluster *config.Cluster, network *mtls.Network, options Options) *R
 		}
 	}
 	if current := FollowConfiguration(cluster, network.Identity); current != nil {
-		options.getGenerations = func() (restore, override uint16) {
-			loaded := current.Peek()
-			return loaded.Restore.Generation, loaded.OverrideGeneration
-		}
-		options.readOverrideGeneration = func(ctx context.Context, address string) uint16 {
-			id, _ := brokerIDs.Load(address)
-			var answer wire.ControlAnswer[uint16]
-			if network.CallBroker(ctx, config.Node{ID: id.(uint16), Address: address}, wire.MethodReadOverrideGeneration, struct{}{}, &answer) != nil {
-				return 0
-			}
-			return answer.Result
-		}
 		options.followRestore = func(r *Router) {
 			loaded := current.Peek()
-			r.followMinGenerations(loaded.GetMinGenerations())
 			if loaded.Restore != listedRestore {
 				// A restore may have moved every broker, and then none of the known ones can tell the new addresses.
 				var brokers []wire.BrokerAddress

@@ -3,11 +3,9 @@ package router
 import (
 	"bufio"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -40,10 +38,8 @@ type link struct {
 	disconnect context.CancelFunc
 	// claims[shard] is 0 unless the broker has said that it serves the shard.
 	// A later claim, by any broker, has a higher value.
-	claims []uint64
-	// generations[shard] is that of the claim. It is empty for a broker of release 0.4.0.
-	generations []uint16
-	inFlight    map[uint32]*batch
+	claims   []uint64
+	inFlight map[uint32]*batch
 	// lateBatches have ended as unknown before their deadline, and the broker has not answered them.
 	lateBatches map[uint32]lateRecipients
 	limit       inFlightLimit
@@ -123,7 +119,7 @@ func (l *link) serveConnection(ctx context.Context) error {
 
 	r.mutex.Lock()
 	l.disconnect, l.pings = disconnect, pingHistory{}
-	flags := r.options.HelloFlags | wire.HelloRequestsGenerations
+	flags := r.options.HelloFlags
 	if r.options.Trackers != nil {
 		flags |= wire.HelloRequestsTracker
 	}
@@ -269,24 +265,20 @@ func (l *link) readPackets(reader io.Reader) error {
 
 func (l *link) handleLeadership(payload []byte) error {
 	r, shardCount := l.router, len(l.claims)
-	if len(payload) != shardCount && len(payload) != 3*shardCount {
-		return fmt.Errorf("broker reports its leadership in %d bytes, expected 1 or 3 for each of %d shards", len(payload), shardCount)
+	if len(payload) != shardCount {
+		return fmt.Errorf("broker reports its leadership in %d bytes, expected 1 for each of %d shards", len(payload), shardCount)
 	}
-	if now := time.Now(); l.updateClaims(payload[:shardCount], payload[shardCount:], now) {
+	if now := time.Now(); l.updateClaims(payload, now) {
 		r.sweep(now)
 	}
 	return nil
 }
 
 // updateClaims reports whether a new claim has superseded another broker.
-func (l *link) updateClaims(serving, generations []byte, now time.Time) (hasSuperseded bool) {
+func (l *link) updateClaims(serving []byte, now time.Time) (hasSuperseded bool) {
 	r := l.router
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	l.generations = l.generations[:0]
-	for generation := range slices.Chunk(generations, 2) {
-		l.generations = append(l.generations, binary.LittleEndian.Uint16(generation))
-	}
 	l.pings.recordPong(r.findPollDelayLocked(now), now)
 	wasSuspected, hasLostClaim := l.suspected, false
 	l.suspected, l.superseded, l.silentSince = false, false, now
@@ -297,10 +289,7 @@ func (l *link) updateClaims(serving, generations []byte, now time.Time) (hasSupe
 		}
 		if isNewClaim {
 			r.lastClaim++
-			if l.claims[shard] = r.lastClaim; l.isGivenUpLocked(shard) {
-				r.options.Logger.Warn("leader is ignored, because its disk is from before an override", "address", l.address, "shard", shard, "generation", l.generations[shard])
-				continue
-			}
+			l.claims[shard] = r.lastClaim
 			for _, other := range r.links {
 				if serving[shard] == wire.ClaimHandedOver {
 					for _, b := range other.inFlight {

@@ -72,14 +72,8 @@ type Options struct {
 	followBrokers func(*Router, []wire.BrokerAddress)
 	// resolveBroker implements Router.ResolveBroker.
 	resolveBroker func(wire.BrokerAddress) config.Node
-	// getGenerations, if set, returns Restore.Generation and OverrideGeneration of the node's configuration.
-	getGenerations func() (restore, override uint16)
-	// readOverrideGeneration, if set, returns the OverrideGeneration of the broker at address, or 0 if it does not answer.
-	readOverrideGeneration func(ctx context.Context, address string) uint16
 	// followRestore, if set, is called before each choice of the metadata.
 	followRestore func(*Router)
-	// minGenerations is the first value of Router.minGenerations.
-	minGenerations config.ShardGenerations
 }
 
 // Reply is the answer to the request that was submitted with Tag. Message has
@@ -134,14 +128,6 @@ type Router struct {
 	lateSearchDeadline time.Time
 	// sweeping is true while the deadline goroutine polls.
 	sweeping bool
-	// servingGeneration is that of the metadata of the brokers that serve, if hasServingGeneration.
-	servingGeneration    uint64
-	hasServingGeneration bool
-	// leaderOverrideGeneration is the highest result of Options.readOverrideGeneration.
-	leaderOverrideGeneration uint16
-	// minGenerations is from the node's configuration, and requiredGenerations from the calls of RequireGenerations.
-	minGenerations      config.ShardGenerations
-	requiredGenerations []*config.ShardGenerations
 	// precedence is nil without Options.ShedLoad.
 	precedence *precedenceTable
 	// flushTimes holds the times of the last two calls of FlushWith, the earlier first.
@@ -164,7 +150,7 @@ func New(options Options) *Router {
 	options.MaxQueuedBytes = cmp.Or(options.MaxQueuedBytes, DefaultMaxQueuedBytes)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	r := &Router{
-		options: options, pacer: pacing.NewRouterPacer(options.Window), minGenerations: options.minGenerations,
+		options: options, pacer: pacing.NewRouterPacer(options.Window),
 		sweepSignal: make(chan struct{}, 1), shards: make([]shardState, options.ShardCount),
 	}
 	if options.UsesSlowLane {
@@ -178,7 +164,7 @@ func New(options Options) *Router {
 	r.flushTimer, r.sendTimer = pacing.NewStoppedTimer(r.Flush), pacing.NewStoppedTimer(r.sendAtWindow)
 	r.SetAddresses(options.Addresses)
 	r.goroutines.Go(r.enforceDeadlines)
-	if options.getGenerations != nil {
+	if options.followRestore != nil {
 		r.goroutines.Go(r.pollMetadata)
 	}
 	if options.Trackers != nil {
@@ -324,7 +310,7 @@ func (r *Router) closeBatchLocked(shard uint16) {
 func (r *Router) findLeaderLocked(shard uint16) *link {
 	var leader *link
 	for _, l := range r.links {
-		if l.claims[shard] != 0 && (leader == nil || l.claims[shard] > leader.claims[shard]) && !l.isGivenUpLocked(shard) {
+		if l.claims[shard] != 0 && (leader == nil || l.claims[shard] > leader.claims[shard]) {
 			leader = l
 		}
 	}

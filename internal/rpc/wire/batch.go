@@ -35,8 +35,7 @@ const (
 	// PacketPing asks for a PacketLeadership. Its payload is empty, or PingWithdrawn, which release 0.4.0 ignores.
 	PacketPing
 	// PacketLeadership has one byte per shard: ClaimElected or ClaimHandedOver if the broker
-	// serves the shard, otherwise 0. A broker sends it after every change. After HelloRequestsGenerations,
-	// the generation of each claim follows, in 2 bytes per shard.
+	// serves the shard, otherwise 0. A broker sends it after every change.
 	PacketLeadership
 	// PacketMetadata holds a Metadata. A broker sends it after every change.
 	PacketMetadata
@@ -70,8 +69,7 @@ const PingWithdrawn = "\x01"
 // HelloRequestsTracker is the flag with which a gateway asks for a broker's tracker.
 const HelloRequestsTracker = 1
 
-// HelloRequestsGenerations is the flag with which a router asks for the generations in each PacketLeadership. Release 0.4.0 ignores it.
-const HelloRequestsGenerations = 1 << 2
+// Routers of release 0.5.0 set the hello flag 1 << 2, which brokers ignore. It must stay unused.
 
 // Sizes and limits of the batch protocol.
 const (

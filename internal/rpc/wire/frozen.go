@@ -43,11 +43,6 @@ func (p FrozenPosition) SharesGeneration(other FrozenPosition) bool {
 	return p != FrozenPosition{} && other != FrozenPosition{} && [2]byte(p[:]) == [2]byte(other[:])
 }
 
-// IsBeforeGeneration reports whether p is known, and in a generation below generation.
-func (p FrozenPosition) IsBeforeGeneration(generation uint16) bool {
-	return p != FrozenPosition{} && binary.BigEndian.Uint16(p[:]) < generation
-}
-
 // FindFrozenPage returns the FrozenPage.Number of account.
 func FindFrozenPage(account payword.AccountID, shardCount uint16) uint32 {
 	// The first four bytes select the shard.

@@ -18,8 +18,6 @@ const (
 const (
 	// MethodReadAgreedTime takes an empty struct, and returns the time.Time on which a majority of the brokers agree. Release 0.4 lacks it.
 	MethodReadAgreedTime = "ReadAgreedTime"
-	// MethodReadOverrideGeneration takes an empty struct, and returns the override_generation with which the broker has started. Release 0.4 lacks it.
-	MethodReadOverrideGeneration = "ReadOverrideGeneration"
 	// MethodReadStatement takes a StatementQuery, and returns the owner's view of a history.Statement.
 	MethodReadStatement = "ReadStatement"
 	// MethodReportDeliveries takes a list of delivery.Delivery.
