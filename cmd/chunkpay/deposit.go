@@ -37,17 +37,24 @@ func newDepositCommand() *cobra.Command {
 		return err
 	})
 	flags.StringVar(&csvPath, "csv", "", "import the deposits in this `file`")
+	hasExactNumbers := addExactNumbersFlag(command)
 	command.MarkFlagsMutuallyExclusive("csv", "class")
 	command.MarkFlagsMutuallyExclusive("csv", "reference")
 	return configureAdminCommand(command, func(client *adminclient.Client, arguments []string) error {
 		switch {
 		case csvPath != "" && len(arguments) == 0:
-			return importDeposits(command, client, csvPath, depositcsv.Options{Disputable: deposit.Disputable, ExpiresAt: deposit.ExpiresAt})
+			options := depositcsv.Options{Disputable: deposit.Disputable, ExpiresAt: deposit.ExpiresAt, HasExactNumbers: *hasExactNumbers}
+			return importDeposits(command, client, csvPath, options)
 		case csvPath == "" && len(arguments) == 2:
 			return sendDeposit(command, client, deposit, arguments[0], arguments[1])
 		}
 		return errors.New("deposit takes either ACCOUNT and AMOUNT, or --csv FILE")
 	})
+}
+
+func addExactNumbersFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("exact-numbers", false,
+		"no spreadsheet has saved the CSV file, so accept accounts and references that have only zeros after their 15th digit")
 }
 
 func sendDeposit(command *cobra.Command, client *adminclient.Client, deposit admin.Deposit, account, amount string) (err error) {

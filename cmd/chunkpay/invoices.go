@@ -31,6 +31,7 @@ func newPayInvoicesCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	outputPath := command.Flags().String("output", "", "write to this `file`, completely or not at all (default: standard output)")
+	hasExactNumbers := addExactNumbersFlag(command)
 	return configureAdminCommand(command, func(client *adminclient.Client, arguments []string) error {
 		if *outputPath != "" {
 			if err := durable.CheckOutput(*outputPath); err != nil {
@@ -48,7 +49,8 @@ func newPayInvoicesCommand() *cobra.Command {
 				}
 			},
 		}
-		if err := summary.importFile(command.Context(), arguments[0], depositcsv.Options{HasInvoices: true}); err != nil {
+		options := depositcsv.Options{HasInvoices: true, HasExactNumbers: *hasExactNumbers}
+		if err := summary.importFile(command.Context(), arguments[0], options); err != nil {
 			return err
 		}
 		slices.SortFunc(paid, func(a, b depositcsv.Row) int { return cmp.Compare(a.Line, b.Line) })

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/admin/depositcsv"
 	"github.com/novellastream/chunkpay/internal/admin/reconcile"
 )
@@ -22,9 +23,9 @@ func newReconcileCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "reconcile [FILE...]",
 		GroupID: groupMoney,
-		Short:   "List the archived admin operations that deposit files do not explain",
-		Long: "Compare the archive with the files that `deposit --csv` imported. Print each other deposit, correction, grant and\n" +
-			"erasure as a JSON line, and fail if there is one. The cluster is not contacted.",
+		Short:   "List the archived admin operations that deposit and invoice files do not explain",
+		Long: "Compare the archive with the files that `deposit --csv` and `pay-invoices` read. Print each other deposit, invoice payment,\n" +
+			"correction, grant and erasure as a JSON line, and fail if there is one. The cluster is not contacted.",
 		Example: "  chunkpay backup && chunkpay reconcile billing/*.csv > unexplained.jsonl",
 	}
 	addArchiveFlag(command)
@@ -59,7 +60,7 @@ func printReconciliation(command *cobra.Command, summary reconcile.Summary) erro
 		command.PrintErrln("The archive has no admin operation to compare.")
 		return nil
 	}
-	command.PrintErrf("%d deposits match the files. The earliest operation compared is of %s.\n", summary.MatchedCount, summary.Earliest.Format(time.RFC3339))
+	command.PrintErrf("%d rows match the files. The earliest operation compared is of %s.\n", summary.MatchedCount, summary.Earliest.Format(time.RFC3339))
 	if summary.FindingCount > 0 {
 		return fmt.Errorf("the files do not explain %d events", summary.FindingCount)
 	}
@@ -77,20 +78,21 @@ func loadReconciler(command *cobra.Command, paths []string) (*reconcile.Reconcil
 	}
 	reconciler := reconcile.New(accountKey)
 	for _, path := range paths {
-		if err := addDepositFile(reconciler, path); err != nil {
+		if err := addBillingFile(reconciler, path); err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
 	return reconciler, nil
 }
 
-func addDepositFile(reconciler *reconcile.Reconciler, path string) error {
+func addBillingFile(reconciler *reconcile.Reconciler, path string) error {
 	input, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer input.Close()
-	file, err := depositcsv.Open(input, depositcsv.Options{})
+	// A rounded number changes nothing here: the operation of its row becomes a finding.
+	file, err := depositcsv.Open(input, depositcsv.Options{MayHaveInvoices: true, HasExactNumbers: true})
 	if err != nil {
 		return err
 	}
@@ -99,7 +101,11 @@ func addDepositFile(reconciler *reconcile.Reconciler, path string) error {
 		if err != nil {
 			return err
 		}
-		reconciler.AddDeposit(row.Deposit)
+		if row.IsInvoice {
+			reconciler.AddInvoice(admin.InvoicePayment{Account: row.Account, Amount: row.Amount, Reference: row.Reference})
+		} else {
+			reconciler.AddDeposit(row.Deposit)
+		}
 	}
 	return nil
 }

@@ -7,9 +7,6 @@ import (
 	"strings"
 )
 
-// spreadsheetPrecision is the number of significant digits that a spreadsheet keeps.
-const spreadsheetPrecision = 15
-
 var (
 	// numberPatterns match a number with a decimal point, and one with a decimal comma.
 	numberPatterns = []*regexp.Regexp{compileNumberPattern(`\.`, `,`), compileNumberPattern(`,`, `.`)}
@@ -56,20 +53,6 @@ func formatNumber(prefix, magnitude, suffix string) string {
 	}
 	fractionLength, _ := value.FloatPrec()
 	return value.FloatString(fractionLength)
-}
-
-// ListRoundedForms returns what spreadsheets keep of a canonical form that is an
-// integer of more than 15 digits: Excel truncates it, and LibreOffice rounds it.
-// It returns nil for any other form.
-func ListRoundedForms(form string) []string {
-	digits := strings.TrimPrefix(form, "-")
-	if len(digits) <= spreadsheetPrecision || !isDigits(digits) {
-		return nil
-	}
-	zeros := strings.Repeat("0", len(digits)-spreadsheetPrecision)
-	kept := form[:len(form)-len(zeros)]
-	rounded, _ := new(big.Rat).SetString(kept + "." + form[len(kept):])
-	return slices.Compact([]string{kept + zeros, rounded.FloatString(0) + zeros})
 }
 
 // maxPaddedLength is the length of the longest 64-bit number.

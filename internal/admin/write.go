@@ -118,7 +118,7 @@ func (r Result) Err() error {
 var defaultRefusalMessages = map[protocol.Code]string{
 	protocol.CodeNotFound: "the ledger has no such account",
 	protocol.CodeExpired:  "the expiry of the deposit has already passed",
-	protocol.CodeConflict: "the reference is a used number in another spelling or rounding, or was used with another account or other values",
+	protocol.CodeConflict: "the reference is a used number in another spelling, or was used with another account or other values",
 }
 
 // ValidateAccount returns an error unless subject can name an account.

@@ -9,3 +9,6 @@ another reference, whereas a second credit is silent. Exempting callers that sen
 Comparing the amounts would accept some of the distinct deposits, but the ledger stores only digests of the claims, and claims of earlier releases have no amount.
 
 **Test.** `TestConsecutiveLongNumbersAreDistinctReferences` is expected to fail.
+
+**Ended in 0.6.0.** The ledger no longer guesses: distinct numbers are distinct references. The importer, which is the only part that reads saved files, [refuses a number that may be rounded](../decisions/billing-states-the-total.md#long-numbers) unless billing states that the file is exact.
+`TestConsecutiveLongNumbersAreDistinctReferences` and `TestRoundedCopyOfAnImportedFileIsRefused` assert both halves.

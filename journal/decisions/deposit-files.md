@@ -1,5 +1,7 @@
 # Reading deposit files
 
+The rule for numbers of over 15 digits is replaced by [Billing states what the ledger cannot know](billing-states-the-total.md).
+
 ## Problem
 
 Four kinds of file were misread with exit status 0: rows above the header, `5,000` before a spare column, a `disputable` column, and a reference

@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
-	"strconv"
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/base/codec"
@@ -217,13 +216,6 @@ func (s *Server) claimReferences(ctx context.Context, writes []pendingWrite, res
 			// spelling of a number, whichever comes first.
 			if form != text {
 				addClaim(op.HashReference(form), payword.AccountID(referenced.GetReference()))
-			}
-			// Distinct long numbers share a rounded form, so only that form conflicts with
-			// them, and only within one account, whose name may have been rewritten too.
-			for _, rounded := range admin.ListRoundedForms(form) {
-				account := payword.DeriveAccountID(s.accountKey, admin.ListCanonicalForms(writes[index].subject)[0])
-				claimant := op.HashReference(strconv.FormatBool(rounded == form))
-				addClaim(op.HashReference("\x00"+string(account[:])+rounded), payword.AccountID(claimant))
 			}
 		}
 	}

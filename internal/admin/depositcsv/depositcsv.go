@@ -18,6 +18,8 @@ import (
 type Row struct {
 	admin.Deposit
 	Line int
+	// IsInvoice is set in a file without the column class.
+	IsInvoice bool
 }
 
 // Options says how to read a file.
@@ -28,6 +30,10 @@ type Options struct {
 	ExpiresAt  time.Time
 	// HasInvoices selects a file without the column class. Its rows have the class cash.
 	HasInvoices bool
+	// MayHaveInvoices sets HasInvoices if the header lacks the column class.
+	MayHaveInvoices bool
+	// HasExactNumbers states that no spreadsheet has rounded an account or a reference.
+	HasExactNumbers bool
 }
 
 // File is a validated, private copy of a deposit file, so that the rows that are

@@ -3,8 +3,11 @@ package depositcsv
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
+
+	"github.com/novellastream/chunkpay/internal/admin"
 )
 
 const (
@@ -54,4 +57,22 @@ func (l *layout) checkReferenceIsStable(reference string) error {
 	}
 	return fmt.Errorf("reference %q is %s, which a spreadsheet rewrites, so the row could be applied twice; "+
 		`remove the row if it was imported before, and otherwise start its reference with a prefix such as "ref-"`, reference, kind)
+}
+
+// spreadsheetPrecision is the number of significant digits that a spreadsheet keeps.
+const spreadsheetPrecision = 15
+
+// longRoundInteger matches an integer that has further digits after spreadsheetPrecision, all of them zeros.
+var longRoundInteger = regexp.MustCompile(fmt.Sprintf(`^-?\d{%d}0+$`, spreadsheetPrecision))
+
+// mayBeRounded reports whether text is what a spreadsheet saves for a longer integer. The ledger would take
+// it for another account or reference, and it cannot tell such a copy from a number that really ends in zeros.
+func mayBeRounded(text string) bool {
+	// A number with an exponent can be a hexadecimal ID. checkText refuses the form that spreadsheets save.
+	if len(text) <= spreadsheetPrecision || strings.ContainsAny(text, "eE") {
+		return false
+	}
+	return slices.ContainsFunc(admin.ListCanonicalForms(text), func(form string) bool {
+		return strings.HasSuffix(form, "0") && longRoundInteger.MatchString(form)
+	})
 }

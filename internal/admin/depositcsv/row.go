@@ -155,6 +155,12 @@ func (l *layout) parseDeposit(fields []string) (deposit admin.Deposit, err error
 	if err := l.checkReferenceIsStable(deposit.Reference); err != nil {
 		return deposit, err
 	}
+	for _, column := range []int{accountColumn, referenceColumn} {
+		if text := l.getField(fields, column); !l.options.HasExactNumbers && mayBeRounded(text) {
+			return deposit, fmt.Errorf("%s %q has only zeros after digit %d, so a spreadsheet may have rounded it; "+
+				"export the file again, or pass --exact-numbers if no spreadsheet has saved it", columnNames[column], text, spreadsheetPrecision)
+		}
+	}
 	if deposit.Amount, err = ParseAmount(l.getField(fields, amountColumn)); err != nil {
 		return deposit, err
 	}

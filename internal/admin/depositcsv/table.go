@@ -52,7 +52,11 @@ func openTable(text io.Reader, options Options) (*table, error) {
 	lines := strings.SplitAfterN(string(start), "\n", maxHeaderLine+1)
 	for index, line := range lines[:min(len(lines), maxHeaderLine)] {
 		for _, delimiter := range ",;\t" {
-			if options.hasRequiredColumns(splitLine(line, delimiter)) {
+			header := splitLine(line, delimiter)
+			if options.MayHaveInvoices {
+				options.HasInvoices = !slices.Contains(normalizeNames(header), columnNames[classColumn])
+			}
+			if options.hasRequiredColumns(header) {
 				return startTable(input, lines[:index], delimiter, options)
 			}
 		}
@@ -117,6 +121,7 @@ func (t *table) readFields() (fields []string, line int, err error) {
 }
 
 func (t *table) readRow() (row Row, err error) {
+	row.IsInvoice = t.options.HasInvoices
 	var fields []string
 	if fields, row.Line, err = t.readFields(); err != nil {
 		return row, err

@@ -23,13 +23,13 @@ type Cause string
 
 // The causes, in order of precedence.
 const (
-	// DiffersFromFile is a deposit whose reference has another account, class or amount in the files.
+	// DiffersFromFile is a deposit or an invoice payment whose reference has another account, class or amount in the files.
 	DiffersFromFile Cause = "differs_from_file"
-	// Repeated is a deposit of the files that has had an earlier event. A forged op.SpillLookup can cause that.
+	// Repeated is a row of the files that has had an earlier event. A forged op.SpillLookup can cause that.
 	Repeated Cause = "repeated"
 	// NoOperator is an operation that names no admin token.
 	NoOperator Cause = "no_operator"
-	// NotInFiles is any other operation that is not a deposit of the files.
+	// NotInFiles is any other operation that is not a row of the files.
 	NotInFiles Cause = "not_in_files"
 )
 
@@ -50,7 +50,13 @@ type Summary struct {
 	Until time.Time
 }
 
-type expectedDeposit struct {
+// rowKey has the kind of event that a row causes.
+type rowKey struct {
+	kind      ledger.EventKind
+	reference op.Reference
+}
+
+type expectedRow struct {
 	account   payword.AccountID
 	amount    int64
 	class     payword.Class
@@ -60,24 +66,31 @@ type expectedDeposit struct {
 	entryCount uint64
 }
 
-// Reconciler holds the deposits of the billing files.
+// Reconciler holds the rows of the billing files.
 type Reconciler struct {
 	deriveAccountID func(subject string) payword.AccountID
-	deposits        map[op.Reference]expectedDeposit
+	rows            map[rowKey]expectedRow
 	subjects        map[payword.AccountID]string
 }
 
-// New returns a Reconciler without deposits, for the cluster with accountKey.
+// New returns a Reconciler without rows, for the cluster with accountKey.
 func New(accountKey []byte) *Reconciler {
-	return &Reconciler{payword.NewAccountIDDeriver(accountKey), map[op.Reference]expectedDeposit{}, map[payword.AccountID]string{}}
+	return &Reconciler{payword.NewAccountIDDeriver(accountKey), map[rowKey]expectedRow{}, map[payword.AccountID]string{}}
 }
 
 // AddSubject makes findings name the account of subject. The ledger holds only its opaque ID.
 func (r *Reconciler) AddSubject(subject string) { r.subjects[r.deriveAccountID(subject)] = subject }
 
-// AddDeposit adds a row of a billing file. It replaces an earlier row with the same reference.
+// AddDeposit adds a row of a deposit file. It replaces an earlier row with the same reference.
 func (r *Reconciler) AddDeposit(deposit admin.Deposit) {
-	r.deposits[op.HashReference(deposit.Reference)] = expectedDeposit{account: r.deriveAccountID(deposit.Account), amount: deposit.Amount, class: deposit.Class}
+	key := rowKey{ledger.EventDeposited, op.HashReference(deposit.Reference)}
+	r.rows[key] = expectedRow{account: r.deriveAccountID(deposit.Account), amount: deposit.Amount, class: deposit.Class}
+}
+
+// AddInvoice is AddDeposit for a row of an invoice file.
+func (r *Reconciler) AddInvoice(invoice admin.InvoicePayment) {
+	key := rowKey{ledger.EventInvoicePaid, op.HashReference(invoice.Reference)}
+	r.rows[key] = expectedRow{account: r.deriveAccountID(invoice.Account), amount: invoice.Amount, class: payword.Cash}
 }
 
 // CheckArchive passes to report each Finding from since on, shard by shard, and each earlier one that
@@ -141,20 +154,24 @@ func checkHistoryGaps(event *archive.Event, since time.Time) (err error) {
 
 // discardMatches forgets the matches of shard after entryCount, which an override or a restore has lost, and returns their number.
 func (r *Reconciler) discardMatches(shard uint16, entryCount uint64) (count int) {
-	for reference, expected := range r.deposits {
+	for key, expected := range r.rows {
 		if expected.isMatched && expected.shard == shard && expected.entryCount > entryCount {
 			expected.isMatched, count = false, count+1
-			r.deposits[reference] = expected
+			r.rows[key] = expected
 		}
 	}
 	return count
 }
 
-// classifyEvent returns "" if event is the first of a deposit of the files.
+// classifyEvent returns "" if event is the first of a row of the files.
 func (r *Reconciler) classifyEvent(event *archive.Event) Cause {
-	if expected, found := r.deposits[event.Event.Reference]; found && event.Kind == ledger.EventDeposited {
+	key := rowKey{event.Kind, event.Event.Reference}
+	if expected, found := r.rows[key]; found {
 		hasAmount := event.Amount == expected.amount
-		if event.Class == payword.Allowance {
+		if event.Kind == ledger.EventInvoicePaid {
+			// An invoice receives only what the account has earned.
+			hasAmount = event.Amount <= expected.amount
+		} else if event.Class == payword.Allowance {
 			// The amount of an allowance is a level, so its deposit may credit less. History from before op.Version4 lacks the level.
 			hasAmount = event.Level == expected.amount || event.Level == 0 && event.Amount <= expected.amount
 		}
@@ -165,7 +182,7 @@ func (r *Reconciler) classifyEvent(event *archive.Event) Cause {
 			return Repeated
 		}
 		expected.isMatched, expected.shard, expected.entryCount = true, event.Shard, event.EntryCount
-		r.deposits[event.Event.Reference] = expected
+		r.rows[key] = expected
 		return ""
 	}
 	if event.Operator == "" {

@@ -48,3 +48,23 @@ func TestTopUpMustHaveTheLevelOfItsRow(t *testing.T) {
 		}}), expected)
 	}
 }
+
+func TestInvoiceExplainsOnePaymentOfAtMostItsAmount(t *testing.T) {
+	r := New([]byte("key"))
+	r.AddInvoice(admin.InvoicePayment{Account: "alice", Amount: 100, Reference: "bill"})
+	for _, step := range []struct {
+		kind     ledger.EventKind
+		subject  string
+		amount   int64
+		expected Cause
+	}{
+		{ledger.EventDeposited, "alice", 100, NotInFiles}, {ledger.EventInvoicePaid, "bob", 100, DiffersFromFile},
+		{ledger.EventInvoicePaid, "alice", 101, DiffersFromFile}, {ledger.EventInvoicePaid, "alice", 40, ""},
+		{ledger.EventInvoicePaid, "alice", 40, Repeated},
+	} {
+		testutil.RequireEqual(t, fmt.Sprint("cause for ", step), r.classifyEvent(&archive.Event{Event: ledger.Event{
+			Kind: step.kind, Account: r.deriveAccountID(step.subject), Class: payword.Cash, Amount: step.amount,
+			Reference: op.HashReference("bill"), Operator: "billing",
+		}}), step.expected)
+	}
+}
