@@ -83,6 +83,17 @@ const (
 	StallMillis Counter = "stall_ms"
 	// UploaderSeconds sums, over the viewers, the time that each of their uploaders was connected.
 	UploaderSeconds Counter = "uploader_seconds"
+	// SettledMillis is the watch time without the first 20 s after a start or a seek, and
+	// LowBufferMillis the part of it with under 6 s of buffer.
+	SettledMillis   Counter = "settled_ms"
+	LowBufferMillis Counter = "low_buffer_ms"
+	// OffersConnected is the part of OffersAnswered that became a connection.
+	OffersAnswered  Counter = "offers_answered"
+	OffersConnected Counter = "offers_connected"
+	// PairBytes counts what downloaders received from uploaders in a workload with a
+	// network, and SameISPBytes the part of it that stayed within one ISP.
+	PairBytes    Counter = "pair_bytes"
+	SameISPBytes Counter = "same_isp_bytes"
 )
 
 // Violations of the promises.
@@ -127,6 +138,8 @@ const (
 	UnredeemedAge      Distribution = "unredeemed_age"
 	GeneratorLag       Distribution = "generator_lag"
 	StartupTime        Distribution = "startup"
+	// NetworkLag is how much later than in the simulated network a peer read a message.
+	NetworkLag Distribution = "network_lag"
 )
 
 // Latencies lists the distributions of request latency.

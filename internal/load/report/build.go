@@ -16,7 +16,6 @@ const (
 	offloadStartSecond = 60
 	// faultRecoverySeconds extends the span of a Fault, to cover the node's return.
 	faultRecoverySeconds = 5
-	streamKbps           = workload.ChunksPerSecond * payword.ChunkSize * 8 / 1000.0
 )
 
 // Build computes the report of run from its measurements.
@@ -50,6 +49,7 @@ func Build(run Run, measurements *measure.Measurements) *Report {
 	r.Service.GatewayImbalance = computeImbalance(measurements.GatewayConnections)
 	r.Generator.CPUSeconds = divideCount(during, measure.GeneratorCPU, 1e6)
 	r.Generator.LagP99Millis = findQuantile(during.Histograms[measure.GeneratorLag], 0.99, time.Millisecond)
+	r.Generator.NetworkLagP95Millis = findQuantile(during.Histograms[measure.NetworkLag], 0.95, time.Millisecond)
 	r.Generator.PeakRSSBytes = findPeak(seconds, measure.GeneratorRSSBytes)
 
 	r.LatencyMillis = map[measure.Distribution]Latency{}
@@ -72,6 +72,9 @@ func Build(run Run, measurements *measure.Measurements) *Report {
 		Cheaters:                     measurements.Cheaters,
 	}
 	r.Playback = buildPlayback(steady, during, withDrain)
+	if r.Playback.PeerShare != nil && run.Workload != nil {
+		r.Playback.PeerShareBound = computePeerShareBound(steady, run.Workload)
+	}
 	r.Playback.SeedReturn = computeRatio(whole, measure.SeedBytesServed, measure.SeedBytes)
 	r.Playback.ServingConnectionsPerViewer = divideCount(during, measure.ServingConnections, float64(during.Counters[measure.WatchingViewers]))
 	r.Playback.Offload = computeOffload(seconds, whole)
@@ -114,19 +117,26 @@ func BuildSecond(index int, second measure.Interval) Second {
 }
 
 func buildPlayback(steady, during, withDrain measure.Interval) Playback {
-	playback := Playback{
+	return Playback{
 		PeerShare:               computeRatio(steady, measure.PeerBytes, measure.PlayedBytes),
 		StartupP95Seconds:       findQuantile(withDrain.Histograms[measure.StartupTime], 0.95, time.Second),
 		RebufferFraction:        computeRatio(withDrain, measure.StallMillis, measure.WatchMillis),
 		WastedFraction:          computeRatio(withDrain, measure.WastedBytes, measure.FetchedBytes),
+		LowBufferFraction:       computeRatio(withDrain, measure.LowBufferMillis, measure.SettledMillis),
+		ConnectFraction:         computeRatio(during, measure.OffersConnected, measure.OffersAnswered),
+		SameISPFraction:         computeRatio(steady, measure.SameISPBytes, measure.PairBytes),
 		UploadersPerViewer:      divideCount(during, measure.UploaderSeconds, float64(during.Counters[measure.WatchingViewers])),
 		MeanPairLifetimeSeconds: divideCount(during, measure.UploaderSeconds, float64(during.Counters[measure.PairsFormed])),
 	}
-	bound := divideCount(steady, measure.UploadCapacityKbps, float64(steady.Counters[measure.WatchingViewers])*streamKbps)
-	if playback.PeerShare != nil && bound != nil {
-		playback.PeerShareBound = new(min(*bound, 1))
+}
+
+// computePeerShareBound returns the upload capacity over the demand, up to 1.
+func computePeerShareBound(steady measure.Interval, source *workload.Workload) *float64 {
+	demandKbps := float64(steady.Counters[measure.WatchingViewers]) * source.ComputeMeanMbps() * 1000
+	if bound := divideCount(steady, measure.UploadCapacityKbps, demandKbps); bound != nil {
+		return new(min(*bound, 1))
 	}
-	return playback
+	return nil
 }
 
 // computeOffload counts the bytes for seeding over the whole run, set-up included.

@@ -64,6 +64,8 @@ type Report struct {
 		CPUSeconds   *float64 `json:"cpu_s"`
 		LagP99Millis *float64 `json:"lag_p99_ms"`
 		PeakRSSBytes *int64   `json:"peak_rss_bytes"`
+		// NetworkLagP95Millis is the delay that the generator added to the simulated network's.
+		NetworkLagP95Millis *float64 `json:"network_lag_p95_ms"`
 	} `json:"generator"`
 	LatencyMillis map[measure.Distribution]Latency `json:"latency_ms"`
 	UnredeemedAge struct {
@@ -109,6 +111,9 @@ type Playback struct {
 	StartupP95Seconds *float64 `json:"startup_p95_s"`
 	RebufferFraction  *float64 `json:"rebuffer_fraction"`
 	WastedFraction    *float64 `json:"wasted_fraction"`
+	LowBufferFraction *float64 `json:"low_buffer_fraction"`
+	ConnectFraction   *float64 `json:"connect_fraction"`
+	SameISPFraction   *float64 `json:"same_isp_fraction"`
 	// SeedReturn is the bytes served from seeded ranges over the bytes fetched for them.
 	SeedReturn                  *float64 `json:"seed_return"`
 	ServingConnectionsPerViewer *float64 `json:"serving_connections_per_viewer"`

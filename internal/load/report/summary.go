@@ -17,6 +17,10 @@ const (
 	maxLagMillis    = 50
 )
 
+// A peer takes a late message for a queue on its uplink, and cuts its rate if the delay exceeds
+// 15 ms. A round trip has two messages, so each may add at most maxNetworkLagMillis.
+const maxNetworkLagMillis = 7
+
 // formatValue prints value times factor, or "-" if it was not measured.
 func formatValue[Number int64 | float64](format string, value *Number, factor float64) string {
 	if value == nil {
@@ -64,8 +68,14 @@ func (r *Report) WriteSummary(output io.Writer) {
 		printRow("origin", "offload %s, peak %s", formatPercent(playback.Offload), formatValue("%.0f Mbit/s", playback.OriginPeakMbps, 1))
 		printRow("serving only", "%s connections per viewer; seeded bytes served %s times",
 			formatValue("%.3f", playback.ServingConnectionsPerViewer, 1), formatValue("%.1f", playback.SeedReturn, 1))
-		printRow("pairs", "%s uploaders per viewer, for %s each",
-			formatValue("%.1f", playback.UploadersPerViewer, 1), formatSeconds(playback.MeanPairLifetimeSeconds))
+		printRow("buffer", "under 6 s for %s of the watch time", formatPercent(playback.LowBufferFraction))
+		printRow("pairs", "%s uploaders per viewer, for %s each; %s of answered offers connected",
+			formatValue("%.1f", playback.UploadersPerViewer, 1), formatSeconds(playback.MeanPairLifetimeSeconds),
+			formatPercent(playback.ConnectFraction))
+		if r.Run.Workload.Network != nil {
+			printRow("network", "%s of peer bytes within one ISP; lag p95 %s",
+				formatPercent(playback.SameISPFraction), formatMillis(r.Generator.NetworkLagP95Millis))
+		}
 	}
 	for _, distribution := range measure.Latencies {
 		if latency := r.LatencyMillis[distribution]; latency.Count > 0 {
@@ -122,6 +132,10 @@ func (r *Report) listWarnings() (warnings []string) {
 	}
 	if lag := r.Generator.LagP99Millis; lag != nil && *lag > maxLagMillis {
 		warnings = append(warnings, fmt.Sprintf("generator lag p99 exceeds %d ms: add generator cores or lower the scale", maxLagMillis))
+	}
+	if lag := r.Generator.NetworkLagP95Millis; lag != nil && *lag > maxNetworkLagMillis {
+		warnings = append(warnings, fmt.Sprintf("network lag p95 exceeds %d ms, so the playback figures do not count: "+
+			"the generator was short of CPU; add cores or lower the scale", maxNetworkLagMillis))
 	}
 	isLow := func(fraction *float64) bool { return fraction != nil && *fraction < minLoadFraction }
 	if len(r.Faults) == 0 && (isLow(r.Load.PaymentFraction) || isLow(r.Load.PairFraction)) {

@@ -39,6 +39,18 @@ func checkChoice[Text ~string](v *validator, field string, value Text, choices .
 	return isValid
 }
 
+// checkFractions checks that the fractions of field divide the viewers.
+func checkFractions(v *validator, field string, fractions []float64) {
+	var sum float64
+	for _, fraction := range fractions {
+		checkRange(v, "a fraction of "+field, fraction, 0, 1)
+		sum += fraction
+	}
+	if math.Abs(sum-1) > fractionTolerance {
+		v.failf("the fractions of %s sum to %.4g, expected 1", field, sum)
+	}
+}
+
 // Validate returns an error that names every field with an invalid value.
 func (w *Workload) Validate() error {
 	v := new(validator)
@@ -48,6 +60,8 @@ func (w *Workload) Validate() error {
 	checkRange(v, "catalog.title_duration_s", w.Catalog.TitleDuration, 1, maxDuration)
 	w.Viewers.validate(v)
 	w.validateUploadClasses(v)
+	w.validateRenditions(v)
+	w.validateNetwork(v)
 	w.Peering.validate(v)
 	w.Cheaters.validate(v)
 	viewerCount := w.Viewers.InitialCount
@@ -72,18 +86,17 @@ func (s Viewers) validate(v *validator) {
 }
 
 func (w *Workload) validateUploadClasses(v *validator) {
-	var sum float64
+	var fractions []float64
 	for index, class := range w.UploadClasses {
 		prefix := fmt.Sprintf("upload_classes[%d].", index)
-		checkRange(v, prefix+"fraction", class.Fraction, 0, 1)
-		checkRange(v, prefix+"upload_mbit_s", class.UploadMbps, 0, 100_000)
+		checkRange(v, prefix+"upload_mbit_s", class.UploadMbps, 0, maxLinkMbps)
 		checkRange(v, prefix+"cache_mib", class.CacheMiB, 0, 1<<20)
 		checkRange(v, prefix+"mean_linger_s", class.MeanLinger, 0, maxDuration)
-		sum += class.Fraction
+		fractions = append(fractions, class.Fraction)
 	}
 	checkRange(v, "the length of upload_classes", len(w.UploadClasses), 1, math.MaxUint8)
-	if len(w.UploadClasses) > 0 && math.Abs(sum-1) > fractionTolerance {
-		v.failf("the fractions of upload_classes sum to %.4g, expected 1", sum)
+	if len(fractions) > 0 {
+		checkFractions(v, "upload_classes", fractions)
 	}
 }
 

@@ -30,6 +30,9 @@ type Workload struct {
 	Peering       Peering       `json:"peering"`
 	Cheaters      Cheaters      `json:"cheaters"`
 	Events        []Event       `json:"events"`
+	// Only the sim driver uses Renditions and Network. Both are optional.
+	Renditions []Rendition `json:"renditions,omitempty"`
+	Network    *Network    `json:"network,omitempty"`
 }
 
 // Catalog describes the titles. Title 0 is the most popular.
@@ -53,12 +56,15 @@ type Viewers struct {
 	ReturnFraction     float64 `json:"return_fraction"`
 	MeanReturn         Seconds `json:"mean_return_s"`
 	LowBalanceFraction float64 `json:"low_balance_fraction"`
+	// SwitchesPerHour counts each drop by one rendition, and each return.
+	SwitchesPerHour float64 `json:"switches_per_hour,omitempty"`
 }
 
 // UploadClass is a share of the viewers with equal upload capacity.
 type UploadClass struct {
 	Fraction float64 `json:"fraction"`
-	// UploadMbps is 0 for viewers that never upload.
+	// UploadMbps is 0 for viewers that never upload. It is the uplink's capacity in a
+	// workload with a Network, and otherwise the rate that the uplink has to spare.
 	UploadMbps float64 `json:"upload_mbit_s"`
 	CacheMiB   float64 `json:"cache_mib"`
 	// MeanLinger is the mean time for which a device stays online, able to upload,

@@ -9,18 +9,7 @@ import (
 	"testing"
 
 	"golang.org/x/text/encoding/unicode"
-
-	"github.com/novellastream/chunkpay/workloads"
 )
-
-func readFinale(t testing.TB) string {
-	t.Helper()
-	data, err := workloads.Files.ReadFile("finale.json")
-	if err != nil {
-		t.Fatal(err)
-	}
-	return string(data)
-}
 
 func TestLoadFindsReferenceWorkloadsByName(t *testing.T) {
 	names := ListReferenceNames()
@@ -39,7 +28,7 @@ func TestLoadFindsReferenceWorkloadsByName(t *testing.T) {
 
 func TestLoadPrefersFileToReferenceWorkload(t *testing.T) {
 	t.Chdir(t.TempDir())
-	if err := os.WriteFile(filepath.Join(".", "churn.json"), []byte(readFinale(t)), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(".", "churn.json"), []byte(readReference("finale")), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	if loaded, err := Load("churn.json"); err != nil || loaded.Name != "finale" {
@@ -48,7 +37,7 @@ func TestLoadPrefersFileToReferenceWorkload(t *testing.T) {
 }
 
 func TestParseAcceptsEquivalentSpellings(t *testing.T) {
-	finale := readFinale(t)
+	finale := readReference("finale")
 	expected, err := Parse(strings.NewReader(finale))
 	if err != nil {
 		t.Fatal(err)
@@ -87,7 +76,7 @@ func TestParseNamesTheCause(t *testing.T) {
 		{"  ]\n}", "  ]\n}{}", "data follows"},
 		{"  ]\n}", "", "input ends"},
 	} {
-		text := strings.Replace(readFinale(t), testCase.original, testCase.replacement, 1)
+		text := strings.Replace(readReference("finale"), testCase.original, testCase.replacement, 1)
 		if _, err := Parse(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), testCase.expectedText) {
 			t.Errorf("with %s, Parse returned %v, expected %q", testCase.replacement, err, testCase.expectedText)
 		}
@@ -117,7 +106,9 @@ func TestScale(t *testing.T) {
 }
 
 func FuzzParse(f *testing.F) {
-	f.Add(readFinale(f))
+	f.Add(readReference("finale"))
+	f.Add(readReference("internet"))
+	f.Add(readReference("ten-browsers"))
 	f.Fuzz(func(t *testing.T, text string) {
 		if parsed, err := Parse(strings.NewReader(text)); err == nil {
 			if _, err := parsed.Scale(1); err != nil {
