@@ -69,7 +69,12 @@ func printAudit(command *cobra.Command, audit any, result *ledger.AuditResult, e
 			fmt.Fprintln(output, line)
 		}
 		if len(result.Losses) > 0 {
-			fmt.Fprintf(output, "Credit without escrow: %v. Credit that was lost: %v.\n", result.UnfundedCredit, result.LostCredit)
+			fmt.Fprintln(output, describeWriteOff(result.RestoreWriteOff))
+		}
+		if len(result.UnalignedShards) > 0 {
+			fmt.Fprintf(output, "Shards %v lost entries under an earlier release, so they are not compared with the others until the next restore.\n"+
+				"Their difference is not in restore_write_off. Open chains cannot explain %d micro-credits of it.\n",
+				result.UnalignedShards, result.UnbookedDifference)
 		}
 	})
 	if err == nil && !result.Balanced {
@@ -78,7 +83,7 @@ func printAudit(command *cobra.Command, audit any, result *ledger.AuditResult, e
 	return err
 }
 
-// describeLosses returns one line for each generation, with the earliest time of its shards.
+// describeLosses returns one line for each generation, with the earliest start and the latest end of its shards.
 func describeLosses(losses []ledger.Loss) (lines []string) {
 	byGeneration := map[uint16][]ledger.Loss{}
 	for _, loss := range losses {
@@ -90,9 +95,11 @@ func describeLosses(losses []ledger.Loss) (lines []string) {
 		if !first.LostAfter.IsZero() {
 			span = "after " + first.LostAfter.Format(time.RFC3339Nano)
 		}
-		// A restore dates ResumedAt by its host's clock, which can be behind the ledger.
-		if !first.LostAfter.IsZero() && !first.ResumedAt.Before(first.LostAfter) {
-			span += " and before " + first.ResumedAt.Format(time.RFC3339)
+		// ResumedAt is zero until a leader has confirmed its time, and a restore before ledger version 5 could date it too early.
+		hasNoEnd := func(loss ledger.Loss) bool { return loss.ResumedAt.IsZero() || loss.ResumedAt.Before(loss.LostAfter) }
+		if !first.LostAfter.IsZero() && !slices.ContainsFunc(group, hasNoEnd) {
+			last := slices.MaxFunc(group, func(a, b ledger.Loss) int { return a.ResumedAt.Compare(b.ResumedAt) })
+			span += " and before " + last.ResumedAt.Format(time.RFC3339Nano)
 		}
 		lines = append(lines, fmt.Sprintf("A restore or an override started generation %d on %d shards. Writes %s may be lost.", generation, len(group), span))
 	}

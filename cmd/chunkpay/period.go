@@ -75,6 +75,7 @@ func printPeriodReport(output io.Writer, report *admin.PeriodReport) {
 		{"adjusted up", 1, movements.AdjustedUp},
 		{"earned", 1, movements.Earned},
 		{"paid for chunks", -1, movements.Redeemed},
+		{"restore write-off", 1, movements.RestoreWriteOff},
 		{"spent on quality", -1, ledger.ClassAmounts{Cash: movements.SpentQuality}},
 		{"spent on bills", -1, ledger.ClassAmounts{Cash: movements.SpentBill}},
 		{"applied to invoices", -1, ledger.ClassAmounts{Cash: movements.InvoicesPaid}},

@@ -50,7 +50,7 @@ func newRestoreCommand() *cobra.Command {
 					return err
 				}
 				return printResult(command, restored, func(output io.Writer) {
-					printRestored(output, restored, options.StopAtCut)
+					printRestored(output, restored)
 					fmt.Fprintf(output, "%s now names restore %v, in place of %v. Send it to every host.\n"+
 						"The shards serve once every listed broker has started on its restored disk. If a listed host is down, start its broker on another host\n"+
 						"under the same name, or delete its entry from %[1]s and the new data directories, and restore again.\n", config.FileName, settings.Restore, previous)
@@ -60,8 +60,7 @@ func newRestoreCommand() *cobra.Command {
 	}
 	addArchiveFlag(command)
 	addJSONFlag(command)
-	command.Flags().BoolVar(&options.StopAtCut, "stop-at-cut", false,
-		"drop the acknowledged entries after the last consistent cut, so that nothing is taken from the fees")
+	addRemovedFlag(command, "stop-at-cut", "A restore keeps every archived entry, and reports the difference between shards as restore_write_off")
 	command.Flags().BoolVar(&options.AcceptDataLoss, "accept-data-loss", false, "restore what is readable of a damaged archive")
 	command.Flags().Uint16Var(&options.MinGeneration, "generation", 0, "lowest generation to start")
 	return command
@@ -77,7 +76,7 @@ func finishInterruptedRestore(command *cobra.Command, settings *config.Cluster, 
 	})
 }
 
-func printRestored(output io.Writer, restored *archive.Restored, stopAtCut bool) {
+func printRestored(output io.Writer, restored *archive.Restored) {
 	fmt.Fprintf(output, "Restored %d accounts and %d open chains as of %s, in generation %d.\n",
 		restored.Audit.AccountCount, restored.Audit.OpenChainCount, restored.Time.Format(time.RFC3339), restored.Generation)
 	fmt.Fprintf(output, "Writes that were acknowledged after %s may be lost: deposits, spends and earnings. Their amount is unknown.\n",
@@ -91,16 +90,18 @@ func printRestored(output io.Writer, restored *archive.Restored, stopAtCut bool)
 	for _, damage := range restored.Damage {
 		fmt.Fprintln(output, "Damage:", damage)
 	}
-	switch {
-	case restored.UnmatchedEntryCount > 0 && stopAtCut:
-		fmt.Fprintf(output, "Dropped %d acknowledged entries after the last consistent cut.\n", restored.UnmatchedEntryCount)
-	case restored.UnmatchedEntryCount > 0:
-		fmt.Fprintf(output, "Applied %d entries after the last consistent cut, and reconciled the shards:\n"+
-			"  %d micro-credits were earned from chains whose open is not archived, and are taken from the fees.\n"+
-			"  %d micro-credits were paid for redemptions that are not archived, and are refunded.\n",
-			restored.UnmatchedEntryCount, restored.UnfundedCredit, restored.RefundedCredit)
+	if restored.WriteOff != 0 {
+		fmt.Fprintln(output, "The shards' archives end at different times.", describeWriteOff(restored.WriteOff))
 	}
-	if !restored.Consistent {
-		fmt.Fprintln(output, "The shards could not be reconciled exactly, so `chunkpay audit` reports their differences as a loss.")
+}
+
+// describeWriteOff explains the sign of a restore_write_off.
+func describeWriteOff(amount int64) string {
+	cause := "payees keep as much as payers are charged"
+	if amount > 0 {
+		cause = "payees keep that much more than payers are charged"
+	} else if amount < 0 {
+		cause = "payers are charged that much more than payees keep"
 	}
+	return fmt.Sprintf("restore_write_off is %d micro-credits: %s.", amount, cause)
 }

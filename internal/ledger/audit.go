@@ -13,7 +13,7 @@ import (
 // tables, so that [Audit] compares two independent records.
 type Report struct {
 	Shard uint16 `json:"shard"`
-	// MayHaveLostEntries turns this shard's differences from others into reported losses.
+	// MayHaveLostEntries is true from an override, or an inexact restore, of release 0.5 or earlier until the next restore.
 	MayHaveLostEntries bool   `json:"may_have_lost_entries"`
 	Totals             Totals `json:"totals"`
 	Generation         uint16 `json:"generation"`
@@ -42,6 +42,9 @@ type CounterpartReport struct {
 	OpenTokens int64 `json:"open_tokens"`
 	// OutboxTokens is the sum of the marks that the counterpart has not acknowledged.
 	OutboxTokens int64 `json:"outbox_tokens"`
+	// WrittenOff and WrittenOffTokens are the parts of Redeemed and RedeemedTokens that restores have written off.
+	WrittenOff       int64 `json:"written_off,omitempty"`
+	WrittenOffTokens int64 `json:"written_off_tokens,omitempty"`
 }
 
 // ReportCounterparts returns a report with only Shard and Counterparts, which is all that the
@@ -87,7 +90,7 @@ func (r *Report) addEscrow(counterpart *counterpart) {
 }
 
 func (p *counterpart) buildReport() CounterpartReport {
-	report := CounterpartReport{Flows: p.flows}
+	report := CounterpartReport{Flows: p.flows, WrittenOff: p.writeOff.value, WrittenOffTokens: p.writeOff.tokenCount}
 	for _, received := range p.received {
 		for _, mark := range received.marks.listOpen(received.sealed, math.MaxUint64) {
 			report.OpenTokens += int64(mark)
@@ -112,12 +115,14 @@ type AuditResult struct {
 	Available      ClassAmounts `json:"available"`
 	Escrow         ClassAmounts `json:"escrow"`
 	Debt           int64        `json:"debt"`
-	// UnfundedCredit is credit whose escrow a payer's shard lost, and LostCredit is
-	// settled escrow whose credit a payee's shard lost. After Losses, they are lower
-	// bounds, or UnknownAmount if the remaining records give none.
-	UnfundedCredit LossAmount `json:"unfunded_credit"`
-	LostCredit     LossAmount `json:"lost_credit"`
-	Losses         []Loss     `json:"losses"`
+	// RestoreWriteOff is the sum of Totals.RestoreWriteOff.
+	RestoreWriteOff int64  `json:"restore_write_off"`
+	Losses          []Loss `json:"losses"`
+	// UnalignedShards lists the shards with Report.MayHaveLostEntries. Their differences from other shards are no
+	// violations, and are not written off before the next restore. UnbookedDifference is the part of those differences
+	// that open chains cannot explain, with the sign of RestoreWriteOff.
+	UnalignedShards    []uint16 `json:"unaligned_shards,omitempty"`
+	UnbookedDifference int64    `json:"unbooked_difference,omitempty"`
 }
 
 // Audit checks that no credit was created or lost. Each argument has one report
@@ -127,25 +132,44 @@ type AuditResult struct {
 // the smaller side from the first round with the larger side from the second.
 // On an idle cluster, or with first equal to second, those bounds are exact.
 func Audit(first, second []Report) AuditResult {
-	result := AuditResult{Violations: []string{}, Losses: []Loss{}}
 	if !coversAllShards(first, len(second)) || !coversAllShards(second, len(second)) {
+		result := AuditResult{Losses: []Loss{}}
 		result.addViolation("%d and %d reports do not cover every shard in order", len(first), len(second))
 		return result
 	}
-	for index := range second {
-		report := &second[index]
-		result.checkShard(report)
+	result := AuditEachShard(second)
+	var writtenOff int64
+	for payer := range second {
 		for payee := range second {
-			result.checkPair(first, second, index, payee)
+			result.checkPair(first, second, payer, payee)
+			writtenOff += second[payee].Counterparts[payer].WrittenOff
 		}
+	}
+	if writtenOff != result.RestoreWriteOff {
+		result.addViolation("the write-off of all pairs of shards is %d, expected %d", writtenOff, result.RestoreWriteOff)
+	}
+	result.Balanced = len(result.Violations) == 0
+	return result
+}
+
+// AuditEachShard is [Audit] without the checks between shards, for states of unrelated times.
+func AuditEachShard(reports []Report) AuditResult {
+	result := AuditResult{Violations: []string{}, Losses: []Loss{}}
+	for index := range reports {
+		report := &reports[index]
+		result.checkShard(report)
 		result.AccountCount += report.AccountCount
 		result.OpenChainCount += report.OpenChainCount
 		result.Totals.Add(report.Totals)
 		result.Available.Add(report.Available)
 		result.Escrow.Add(report.ChainEscrow)
 		result.Debt += report.Debt
+		if report.MayHaveLostEntries {
+			result.UnalignedShards = append(result.UnalignedShards, report.Shard)
+		}
 	}
-	result.addLosses(second)
+	result.RestoreWriteOff = result.Totals.RestoreWriteOff.Sum()
+	result.addLosses(reports)
 	result.Balanced = len(result.Violations) == 0
 	return result
 }
@@ -189,14 +213,20 @@ func (r *AuditResult) checkShard(report *Report) {
 	checkEqual("debt", report.Debt, totals.DebtIncurred-totals.DebtRepaid.Sum())
 }
 
+// excludeWriteOff returns a copy of r with only the redemptions that the counterpart funds.
+func (r CounterpartReport) excludeWriteOff() CounterpartReport {
+	r.Redeemed -= r.WrittenOff
+	r.RedeemedTokens -= r.WrittenOffTokens
+	return r
+}
+
 // checkPair checks the chains from the shard payer to the shard payee.
 func (r *AuditResult) checkPair(first, second []Report, payer, payee int) {
 	earlyPayer, latePayer := &first[payer].Counterparts[payee], &second[payer].Counterparts[payee]
-	earlyPayee, latePayee := &first[payee].Counterparts[payer], &second[payee].Counterparts[payer]
+	earlyPayee, latePayee := first[payee].Counterparts[payer].excludeWriteOff(), second[payee].Counterparts[payer].excludeWriteOff()
 	funded := latePayer.Escrowed - latePayer.Refunded
 	if payer != payee && (second[payer].MayHaveLostEntries || second[payee].MayHaveLostEntries) {
-		r.UnfundedCredit += LossAmount(max(0, earlyPayee.Redeemed-funded))
-		r.LostCredit += LossAmount(max(0, earlyPayer.Settled-latePayee.Redeemed))
+		r.UnbookedDifference += max(0, earlyPayee.Redeemed-funded) - max(0, earlyPayer.Settled-latePayee.Redeemed)
 		return
 	}
 	checkAtMost := func(name string, actual int64, limitName string, limit int64) {

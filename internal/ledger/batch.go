@@ -159,7 +159,7 @@ func (b *Batch) Open(payer payword.AccountID, request *protocol.Open) {
 }
 
 func buildChain(payer, payee payword.AccountID, length, shardCount uint16) op.Chain {
-	bucket := payee[len(payee)-1] % payeeBucketCount
+	bucket := selectPayeeBucket(payee)
 	if payee == payer {
 		bucket = selfPayeeBucket
 	}

@@ -1,6 +1,7 @@
 package ledger
 
-// A restore can refund allowance that a top-up has already replaced. Removing that use from the billingHistory would
+// A restore of release 0.5 refunded the tokens of lost redemptions, and stored states still hold those refunds.
+// It could refund allowance that a top-up had already replaced. Removing that use from the billingHistory would
 // lose the refund at the top-up, and adding the refund would let a chargeback charge the tokens. A billingRefund
 // therefore cancels what a replay has left unpaid of them, and adds the rest.
 

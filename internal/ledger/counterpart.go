@@ -15,6 +15,8 @@ type counterpart struct {
 	// received has the chains that the counterpart issued, for each of its generations.
 	received []receivedChains
 	flows    Flows
+	// writeOff is the part of the redeemed flows that the counterpart will never settle. Only AlignShards changes it.
+	writeOff flowWriteOff
 
 	// outbox holds the items that the counterpart has not acknowledged. The first has
 	// the offset outboxOffset.
@@ -37,6 +39,9 @@ type Flows struct {
 	Redeemed       int64 `json:"redeemed"`
 	RedeemedTokens int64 `json:"redeemed_tokens"`
 }
+
+// flowWriteOff is negative if the payers have settled more than the payees have redeemed.
+type flowWriteOff struct{ value, tokenCount int64 }
 
 // epoch is a range of sequences that awaits its seal.
 type epoch struct {

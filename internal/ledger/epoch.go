@@ -23,6 +23,7 @@ func (s *Shard) advanceServingTime(tick *op.Tick, _ *Result) protocol.Code {
 			s.sealDueEpochs(payerShard, &s.counterparts[payerShard].received[index])
 		}
 	}
+	s.dropSealedSurvivors()
 	if s.servingTime-s.epochStart >= s.policy.EpochDuration {
 		s.endEpochs()
 	}

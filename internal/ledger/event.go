@@ -60,10 +60,6 @@ type Event struct {
 	// Note is empty or an encoded op.Note. It aliases the entry, and an entry from
 	// [StripTexts] has none.
 	Note []byte `json:"-"`
-	// price is that of one token, in EventEarned and EventSettled.
-	price uint32
-	// usedEarnings is Shard.measureUsedEarnings before an EventSettled that a Reconciler observes, and usePosition is Shard.locateUse.
-	usedEarnings, usePosition int64
 }
 
 // ApplyTo makes the change to balance that e describes.

@@ -88,7 +88,6 @@ func (s *Shard) appendCorrection(reference Reference, added lot, level int64, co
 	}
 	added.remaining = computeAmount(step.found)
 	step.amount, step.lotNumber = added.remaining, s.storeLot(reference, added)
-	s.trackRecord(row, &step)
 	s.appendStep(t, step)
 	s.advanceTimeline(row, t, step.lotNumber)
 }
@@ -140,7 +139,6 @@ func (s *Shard) payInvoice(invoice *op.PayInvoice, result *Result) protocol.Code
 	// An invoice that receives nothing is recorded too, or a delayed copy could take later earnings.
 	s.storeRecord(invoice, accountIndex, record)
 	account.available.Cash -= record.credited
-	s.trackIncome(row, payword.Cash, -record.credited)
 	s.totals.InvoicesPaid += record.credited
 	s.emitBilling(Event{Kind: EventInvoicePaid, Class: payword.Cash, Amount: record.credited}, invoice)
 	result.Amount = record.credited

@@ -130,7 +130,7 @@ func (s *Shard) createEscrowFunds() {
 func (s *Shard) addDeposit(accountIndex uint32, step timelineStep) {
 	row, class := s.accounts.editRow(&s.versions, accountIndex), step.class
 	step.isRecorded = s.needsBillingHistory(&row.value, class)
-	if s.trackRecord(row, &step); s.needsTimeline(row, &step) {
+	if s.needsTimeline(row, &step) {
 		_, t := s.ensureTimeline(accountIndex)
 		s.appendStep(t, step)
 		s.addCredit(row, class, step.amount)

@@ -46,7 +46,7 @@ func TestChainOfAnUnknownOverrideIsLost(t *testing.T) {
 			expectEqual(t, "credit of the new chain", d.redeemChain(funded, 4, false), Credit{TokenCount: 4})
 			d.serveFor(time.Minute)
 			expectEqual(t, "payer balance", d.getBalance(payer), protocol.Balance{Cash: 999_600})
-			expectEqual(t, "unfunded credit", d.expectBalanced().UnfundedCredit, UnknownAmount)
+			expectEqual(t, "unaligned shards", fmt.Sprint(d.expectBalanced().UnalignedShards), "[0]")
 		})
 	}
 }

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"encoding/json"
-	"fmt"
 	"slices"
 	"time"
 )
@@ -18,49 +16,12 @@ type Loss struct {
 	ResumedAt time.Time `json:"resumed_at,omitzero"`
 }
 
-// LossAmount is a lower bound in micro-credits, or UnknownAmount, which is null in JSON.
-type LossAmount int64
-
-// UnknownAmount is a LossAmount that may have any value.
-const UnknownAmount LossAmount = -1
-
-func (a LossAmount) String() string {
-	switch a {
-	case UnknownAmount:
-		return "unknown"
-	case 0:
-		return "none"
-	default:
-		return fmt.Sprintf("at least %d micro-credits", int64(a))
-	}
-}
-
-// MarshalJSON implements json.Marshaler.
-func (a LossAmount) MarshalJSON() ([]byte, error) {
-	if a == UnknownAmount {
-		return []byte("null"), nil
-	}
-	return json.Marshal(int64(a))
-}
-
-// UnmarshalJSON implements json.Unmarshaler.
-func (a *LossAmount) UnmarshalJSON(data []byte) error {
-	*a = UnknownAmount
-	return json.Unmarshal(data, (*int64)(a))
-}
-
-// addLosses replaces each 0 that only says that no record of a loss survived.
+// addLosses lists the losses of reports, also those whose times no history has kept.
 func (r *AuditResult) addLosses(reports []Report) {
 	for _, report := range reports {
 		r.Losses = append(r.Losses, report.Losses...)
 		if report.Generation > 0 && !slices.ContainsFunc(report.Losses, func(loss Loss) bool { return loss.Generation == report.Generation }) {
 			r.Losses = append(r.Losses, Loss{Shard: report.Shard, Generation: report.Generation})
 		}
-		if report.MayHaveLostEntries && r.UnfundedCredit == 0 {
-			r.UnfundedCredit = UnknownAmount
-		}
-	}
-	if len(r.Losses) > 0 && r.LostCredit == 0 {
-		r.LostCredit = UnknownAmount
 	}
 }

@@ -26,6 +26,8 @@ const (
 	selfPayeeBucket = math.MaxUint8
 )
 
+func selectPayeeBucket(payee payword.AccountID) uint8 { return payee[len(payee)-1] % payeeBucketCount }
+
 // escrowRecord is the payer's side of an unsettled chain.
 type escrowRecord struct {
 	payerIndex uint32
@@ -245,11 +247,6 @@ func (s *Shard) settleChain(payeeShard uint16, issued *issuedChains, sequence ui
 	consumed := int64(tokenCount) * int64(record.price)
 	refund := record.value() - consumed
 	row := s.accounts.editRow(&s.versions, record.payerIndex)
-	var usedEarnings, usePosition int64
-	if s.retainsOutbox {
-		usedEarnings = s.measureUsedEarnings(row, record.class)
-		usePosition = s.locateUse(row, record.class, s.identifyIssued(payeeShard, issued, sequence))
-	}
 	row.value.removeEscrow(&record)
 	*s.totals.Settled.Of(record.class) += consumed
 	counterpart := &s.counterparts[payeeShard]
@@ -261,8 +258,8 @@ func (s *Shard) settleChain(payeeShard uint16, issued *issuedChains, sequence ui
 	activity.Paid, activity.Refunded = consumed, refund
 	if s.chainObserver != nil {
 		s.emitEvent(s.chainObserver, Event{
-			Kind: EventSettled, Account: row.key, Class: record.class, Amount: consumed, Refund: refund, price: record.price, usedEarnings: usedEarnings,
-			Chain: s.identifyIssued(payeeShard, issued, sequence), usePosition: usePosition,
+			Kind: EventSettled, Account: row.key, Class: record.class, Amount: consumed, Refund: refund,
+			Chain: s.identifyIssued(payeeShard, issued, sequence),
 		})
 	}
 	if row.value.tracksClass(record.class) {

@@ -220,7 +220,7 @@ func TestRestoredPayerShardReportsLostChains(t *testing.T) {
 
 	d.serveFor(time.Minute)
 	expectEqual(t, "payer balance", d.getBalance(payer), protocol.Balance{Cash: 999_100})
-	expectEqual(t, "unfunded credit", d.expectBalanced().UnfundedCredit, 700)
+	expectEqual(t, "unbooked difference", d.expectBalanced().UnbookedDifference, 700)
 }
 
 func TestServingBeforeTheGenerationNoticeCreatesNoFurtherCredit(t *testing.T) {
@@ -238,7 +238,7 @@ func TestServingBeforeTheGenerationNoticeCreatesNoFurtherCredit(t *testing.T) {
 	expectEqual(t, "credit of the new chain", d.redeemChain(opened, 30, true), Credit{TokenCount: 30})
 	d.serveFor(time.Minute)
 	expectEqual(t, "payer balance", d.getBalance(payer), protocol.Balance{Cash: funds - 3000})
-	expectEqual(t, "unfunded credit", d.expectBalanced().UnfundedCredit, 10_000)
+	expectEqual(t, "unbooked difference", d.expectBalanced().UnbookedDifference, 10_000)
 }
 
 func TestRestoredPayeeShardStillSeals(t *testing.T) {
@@ -253,7 +253,7 @@ func TestRestoredPayeeShardStillSeals(t *testing.T) {
 	d.applyBatch(1, func(b *Batch) { b.Append(&op.StartGeneration{Generation: 1}) })
 	d.serveFor(time.Minute)
 	expectEqual(t, "payer balance", d.getBalance(payer), protocol.Balance{Cash: 999_300})
-	expectEqual(t, "lost credit", d.expectBalanced().LostCredit, 700)
+	expectEqual(t, "unbooked difference", d.expectBalanced().UnbookedDifference, -700)
 }
 
 func TestMetadataIsComparedAndSwapped(t *testing.T) {

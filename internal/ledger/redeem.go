@@ -39,12 +39,16 @@ func (s *Shard) redeemClaim(payeeIndex uint32, payee *accountRow, claim *op.Clai
 		return Credit{Code: protocol.CodeInvalidArgument}
 	}
 	counterpart := &s.counterparts[claim.PayerShard]
-	if counterpart.isLost(claim.Generation, claim.Sequence) || !s.matchesIncarnation(claim.Generation, claim.Sequence) {
+	if s.isChainDisowned(claim.PayerShard, claim.Generation, claim.Sequence) {
 		return Credit{Code: protocol.CodeChainLost}
 	}
 	received := counterpart.ensureReceived(claim.Generation)
 	if claim.Sequence < received.sealed {
 		return Credit{Code: protocol.CodeExpired}
+	}
+	// A closed chain keeps its usual answer.
+	if s.survivors.excludesChain(claim.PayerShard, claim.Generation, claim.Sequence) && received.marks.readChain(claim.Sequence) != closedMark {
+		return Credit{Code: protocol.CodeChainLost}
 	}
 	mark, block := received.marks.editChain(&s.versions, claim.Sequence)
 	if mark == nil && s.version >= op.Version4 && received.isClosedByItsWindow(claim.Sequence) {
@@ -73,11 +77,10 @@ func (s *Shard) redeemClaim(payeeIndex uint32, payee *accountRow, claim *op.Clai
 		activity.TokenCount, activity.Earned, activity.Fees = uint32(tokenCount), value-fee, fee
 		if s.chainObserver != nil {
 			s.emitEvent(s.chainObserver, Event{
-				Kind: EventEarned, Account: payee.key, Class: claim.Class, Amount: value - fee, Fee: fee, price: claim.Price,
+				Kind: EventEarned, Account: payee.key, Class: claim.Class, Amount: value - fee, Fee: fee,
 				Chain: payword.ChainID{PayerShard: claim.PayerShard, Generation: claim.Generation, PayeeShard: s.id, Sequence: claim.Sequence},
 			})
 		}
-		s.trackIncome(payee, class, value-fee)
 		s.addEarnings(payee, class, value-fee)
 	}
 	if claim.Final {
@@ -105,5 +108,6 @@ func (s *Shard) WouldAdvance(redemption *payword.Redemption) bool {
 			}
 		}
 	}
-	return mark != closedMark && (redemption.Final || redemption.Index > mark)
+	isOpen := mark != closedMark && !s.survivors.excludesChain(chain.PayerShard, chain.Generation, chain.Sequence)
+	return isOpen && (redemption.Final || redemption.Index > mark)
 }

@@ -61,8 +61,11 @@ func (s *Shard) FindRestoreID(generation uint16) (id RestoreID) {
 	return id
 }
 
-// publishRestores must follow every change of s.restores.
-func (s *Shard) publishRestores() { s.publishedRestores.Store(new(s.restores)) }
+// publishRestores must follow every change of s.restores or s.survivors.
+func (s *Shard) publishRestores() {
+	s.publishedRestores.Store(new(s.restores))
+	s.publishedSurvivors.Store(new(s.survivors))
+}
 
 // MarkRestored sets id and incarnation for the current generation, which must not have
 // issued a chain. The shard must have op.Version3. It is not a log entry: a restore calls
@@ -99,6 +102,11 @@ func (s *state) matchesIncarnation(generation uint16, sequence uint64) bool {
 		}
 	}
 	return false
+}
+
+// isChainDisowned reports whether the ID of a chain alone shows that it belongs to a discarded history.
+func (s *state) isChainDisowned(payerShard, generation uint16, sequence uint64) bool {
+	return s.counterparts[payerShard].isLost(generation, sequence) || !s.matchesIncarnation(generation, sequence)
 }
 
 // IsChainOfOtherRestore reports whether chain, which need not be authentic, has a

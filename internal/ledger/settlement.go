@@ -128,9 +128,6 @@ func (s *Shard) acknowledgeItems(acknowledgement *op.Acknowledge, _ *Result) pro
 	if acknowledgement.Destination >= s.shardCount {
 		return protocol.CodeInvalidArgument
 	}
-	if s.retainsOutbox {
-		return protocol.CodeOK
-	}
 	counterpart := &s.counterparts[acknowledgement.Destination]
 	count := s.countItemsBefore(counterpart, Cursor{Generation: acknowledgement.Generation, Offset: acknowledgement.Offset})
 	counterpart.outboxOffset += uint64(count)

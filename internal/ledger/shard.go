@@ -15,15 +15,15 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/sys/prefetch"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
-	"github.com/novellastream/chunkpay/payword"
 )
 
 // Shard is the state of one shard. Its methods are safe for concurrent use.
 type Shard struct {
 	// snapshotCount is the number of snapshots that are not released.
 	snapshotCount atomic.Int64
-	// publishedRestores is state.restores, for readers that take no lock.
-	publishedRestores atomic.Pointer[[]restore]
+	// publishedRestores is state.restores, and publishedSurvivors is state.survivors, for readers that take no lock.
+	publishedRestores  atomic.Pointer[[]restore]
+	publishedSurvivors atomic.Pointer[survivorSet]
 
 	mutex sync.Mutex
 	state
@@ -32,15 +32,6 @@ type Shard struct {
 	// Each observer may be nil.
 	observer, chainObserver func(*Event)
 	activityObserver        func([]Activity)
-	// retainsOutbox makes Apply ignore acknowledgements. A Reconciler sets it,
-	// because the destination may lack the entries that applied the items.
-	retainsOutbox bool
-	// trackedIncomes has, for each payer that a Reconciler may refund, what it has earned since, less its invoice payments.
-	trackedIncomes map[[16]byte]*ClassAmounts
-	// trackedRecordCounts has the number of billingRecords that those payers have added since.
-	trackedRecordCounts map[[16]byte]*ClassAmounts
-	// trackedUsedEarnings replaces Event.usedEarnings for the chains that have been in segment.trackedChains.
-	trackedUsedEarnings map[payword.ChainID]ClassAmounts
 
 	// scratch is nil unless an entry is being processed.
 	*scratch
@@ -162,6 +153,8 @@ type state struct {
 	assignments   table[assignmentRow]
 	// assignmentCursor is the next assignment row to examine for reuse.
 	assignmentCursor uint32
+	// survivors is empty before op.Version5.
+	survivors survivorSet
 	// counterparts is indexed by shard, and includes this one.
 	counterparts []counterpart
 }

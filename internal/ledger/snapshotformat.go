@@ -80,6 +80,7 @@ func (s *state) Transcode(c *codec.Codec) {
 		c.Uint32(&s.freeBillingRecordNumber)
 	}
 	if s.version >= op.Version5 {
+		s.transcodeAlignment(c)
 		s.writers.transcode(c)
 		c.Uint16(&s.confirmedGeneration)
 	}
@@ -142,6 +143,9 @@ func (s *state) listSections() []section {
 	if s.version >= op.Version4 {
 		sections = append(sections, &s.appliedWrites.current.table, &s.appliedWrites.previous.table, &s.refusedWrites.current.table, &s.refusedWrites.previous.table,
 			&s.billingHistories.table, &s.billingRecords, &s.endedSessions.current.table, &s.endedSessions.previous.table)
+	}
+	if s.version >= op.Version5 {
+		sections = append(sections, &s.survivors.rows)
 	}
 	for counterpartIndex := range s.counterparts {
 		counterpart := &s.counterparts[counterpartIndex]

@@ -78,7 +78,7 @@ type timelineStep struct {
 	fingerprint uint64
 	amount      int64
 	// level is that of a top-up or a lowering, and found the allowance with escrow that it was compared with.
-	// The refund of a restore is a stepDeposit that first repays the debt, and raises the earnings to level.
+	// The refund of a restore of release 0.5 is a stepDeposit that first repays the debt, and raises the earnings to level.
 	level, found int64
 	// isDetached is set if detachFirstSteps has moved chains that preceded the step, or a restore has refunded one. limit
 	// is then the most that a chargeback has announced, or the escrow that an adjustment has left to those chains.
@@ -126,8 +126,6 @@ type segment struct {
 	// escrow is the value of the segment's open chains. The first segment does not list them in chains.
 	escrow ClassAmounts
 	chains []payword.ChainID
-	// trackedChains has the settled chains of the segment that a Reconciler may refund. It is not part of the state.
-	trackedChains []payword.ChainID
 }
 
 func (t *timeline) getLastSegment() *segment { return &t.steps[len(t.steps)-1].segment }
@@ -197,9 +195,6 @@ func (s *Shard) recordSettledChain(row *accountRow, chain payword.ChainID, recor
 			*chains = slices.DeleteFunc(*chains, func(other payword.ChainID) bool { return other == chain })
 			break
 		}
-	}
-	if s.retainsOutbox && record.class != payword.Allowance {
-		t.steps[index].trackedChains = append(slices.Clip(t.steps[index].trackedChains), chain)
 	}
 	*t.steps[index].escrow.Of(record.class) -= record.value()
 	*t.steps[index].used.Of(record.class) += consumed
@@ -294,14 +289,12 @@ func (s *Shard) removeFinalSteps(row *accountRow, t *timeline) {
 	count := 0
 	for ; count < len(t.steps)-1 && t.steps[count].escrow == (ClassAmounts{}); count++ {
 		step := &t.steps[count]
-		s.releaseTrackedChains(row, &replay.account, t.steps[count:])
 		replay.account.applySegment(&step.segment, nil)
 		t.followsCharge = t.followsCharge || t.hasCharge && step.isCharge()
 		if outcome := replay.applyStep(step); step.isCharge() && step.lotNumber != 0 && outcome.taken > step.taken {
 			t.arrears = append(t.arrears, arrear{step.lotNumber, outcome.taken - step.taken})
 		}
 	}
-	s.releaseTrackedChains(row, &replay.account, t.steps[count:])
 	replay.storeHistories()
 	if t.base, t.steps = replay.account, slices.Delete(t.steps, 0, count); count > maxTimelineLength {
 		t.steps = slices.Clone(t.steps)

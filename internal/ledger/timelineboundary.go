@@ -30,7 +30,7 @@ func (t *timeline) removeRedundantBoundaries() {
 		next.earned.Add(step.earned)
 		next.used.Add(step.used)
 		next.escrow.Add(step.escrow)
-		next.chains, next.trackedChains = append(step.chains, next.chains...), slices.Concat(step.trackedChains, next.trackedChains)
+		next.chains = append(step.chains, next.chains...)
 		// The boundary before the merged segment may now be redundant too.
 		t.steps, index = slices.Delete(t.steps, index, index+1), max(-1, index-2)
 	}

@@ -38,7 +38,13 @@ func (a *ClassAmounts) Add(other ClassAmounts) {
 	a.Cash += other.Cash
 }
 
-// Totals are the cumulative movements of a shard. Only a [Reconciler] lowers a counter.
+func (a *ClassAmounts) subtract(other ClassAmounts) {
+	a.Allowance -= other.Allowance
+	a.Promo -= other.Promo
+	a.Cash -= other.Cash
+}
+
+// Totals are the cumulative movements of a shard. No counter but RestoreWriteOff ever decreases.
 type Totals struct {
 	Deposited ClassAmounts `json:"deposited"`
 	// ChargedBack is what chargebacks took from balances. The rest of each
@@ -66,6 +72,10 @@ type Totals struct {
 	// Shortfall is what adjustments and lowered allowances could not take, because it had been spent.
 	Shortfall             int64 `json:"shortfall"`
 	GrantedQualitySeconds int64 `json:"granted_quality_s"`
+
+	// RestoreWriteOff is the part of Redeemed that restores have left without a payer, less what payers have settled
+	// for lost redemptions. Shard 0 holds it for the whole cluster. It is 0 before op.Version5.
+	RestoreWriteOff ClassAmounts `json:"restore_write_off"`
 }
 
 func (t *Totals) listCounters(version uint16) []*int64 {
@@ -78,6 +88,9 @@ func (t *Totals) listCounters(version uint16) []*int64 {
 		for _, class := range Classes {
 			counters = append(counters, t.AdjustedUp.Of(class), t.AdjustedDown.Of(class))
 		}
+	}
+	if version >= op.Version5 {
+		counters = append(counters, &t.RestoreWriteOff.Allowance, &t.RestoreWriteOff.Promo, &t.RestoreWriteOff.Cash)
 	}
 	return counters
 }
@@ -104,7 +117,11 @@ func (t *Totals) addMultiple(other Totals, factor int64) {
 // Liability returns, for the totals of all shards, what the ledger owes to
 // accounts: available balances plus escrow that no payee has redeemed. A payment
 // counts once, on the payee's shard, so the shards need no common cutoff.
-func (t *Totals) Liability() ClassAmounts { return t.subtractOutflows(t.Redeemed) }
+func (t *Totals) Liability() ClassAmounts {
+	payments := t.Redeemed
+	payments.subtract(t.RestoreWriteOff)
+	return t.subtractOutflows(payments)
+}
 
 // subtractOutflows returns all inflows minus all outflows, with payments as the
 // outflow for chunks.

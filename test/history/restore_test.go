@@ -42,8 +42,7 @@ func TestRestoreOfUnevenArchives(t *testing.T) {
 			archive := r.buildUnevenArchive(options)
 			r.apply(r.shuffled, r.cluster.Kill, r.cluster.WipeDisk)
 			var restored struct {
-				UnfundedCredit int64 `json:"unfunded_credit"`
-				RefundedCredit int64 `json:"refunded_credit"`
+				WriteOff int64 `json:"restore_write_off"`
 			}
 			testutil.RequireNoError(t, json.Unmarshal(r.runCommand("restore", "--json", "--archive", archive), &restored))
 			t.Logf("%d operations, restored with %+v", len(r.history.Operations), restored)
@@ -54,7 +53,7 @@ func TestRestoreOfUnevenArchives(t *testing.T) {
 			r.waitUntilSettled()
 			r.recordAudit()
 			testutil.RequireNoError(t, r.err)
-			r.checkSums(earnedLimits, paidIn, restored.UnfundedCredit)
+			r.checkSums(earnedLimits, paidIn, restored.WriteOff)
 		})
 	}
 }
@@ -149,9 +148,9 @@ func (r *restoreRun) repeatDeposits(operations []*Operation) (paidIn int64) {
 	return paidIn
 }
 
-func (r *restoreRun) checkSums(earnedLimits [accountCount + 1]struct{ low, high int64 }, paidIn, unfundedCredit int64) {
+func (r *restoreRun) checkSums(earnedLimits [accountCount + 1]struct{ low, high int64 }, paidIn, writeOff int64) {
 	price, fee := int64(r.history.Parameters.Price), int64(r.history.Parameters.Fee)
-	held, fees := int64(0), -unfundedCredit
+	var held, fees int64
 	for account, balance := range r.history.FinalBalances {
 		tokenCount, limit := balance.Earned/(price-fee), earnedLimits[account]
 		if tokenCount < limit.low || tokenCount > limit.high {
@@ -161,7 +160,7 @@ func (r *restoreRun) checkSums(earnedLimits [accountCount + 1]struct{ low, high 
 	}
 	// A spend cannot be repeated, because the restore has ended its session.
 	audit := r.history.Audit
-	if !audit.Balanced || audit.Totals.Fees != fees || paidIn != held+audit.Totals.SpentQuality+fees {
+	if !audit.Balanced || audit.Totals.Fees != fees || audit.RestoreWriteOff != writeOff || paidIn+writeOff != held+audit.Totals.SpentQuality+fees {
 		r.t.Errorf("%d was paid in, the accounts hold %d and the fees are %d, but the audit reports %+v", paidIn, held, fees, *audit)
 	}
 }

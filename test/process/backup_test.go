@@ -138,7 +138,7 @@ func TestRestoreKeepsEveryArchivedAcknowledgement(t *testing.T) {
 	h.requireOutput(fmt.Sprintf("deposit %s 777 --reference %[1]s", depositor), true, "nothing changed")
 	h.requireBalancedAudit()
 
-	h.requireOutput("audit --json", true, `"lost_credit": null`)
+	h.requireOutput("audit --json", true, `"restore_write_off": `)
 	h.requireOutput("audit", true, "started generation 1 on 4 shards. Writes after")
 	h.requireOutput("statement "+payee.subject, true, "Gap: a restore or an override")
 	h.requireOutput("backup --retain 48h", true, "Archived")

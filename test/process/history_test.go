@@ -108,7 +108,7 @@ func TestCommandsReportADamagedArchive(t *testing.T) {
 	h.requireOutput("restore", false, path)
 	h.requireOutput("restore --accept-data-loss", true, "Damage: "+path)
 	h.restartBrokers()
-	h.requireOutput("audit", true, "Credit that was lost: ")
+	h.requireOutput("audit", true, "restore_write_off is ")
 }
 
 // A record starts with its generation, which a replay derives from the entries.

@@ -97,6 +97,10 @@ func (w *worker) verifyRedemptions(proposals []*proposal, limits *accountLimits,
 				origin.result.Code = protocol.CodeBadTag
 			case !check.TokenValid:
 				origin.result.Code = protocol.CodeBadToken
+			case origin.shard.Ledger.ConflictsWithSurvivor(&check.Redemption.Terms):
+				// The chain is authentic, so its sender has done nothing wrong.
+				origin.result.Code = protocol.CodeChainLost
+				continue
 			default:
 				origin.result.ReceiptTag = check.ReceiptTag
 				continue

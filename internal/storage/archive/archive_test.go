@@ -231,7 +231,7 @@ func TestRetentionKeepsStatementsAndRestores(t *testing.T) {
 	c.runSteps(200)
 	c.backUp(directory)
 	c.expectAudit(directory, testShardCount)
-	c.restore(directory, RestoreOptions{StopAtCut: true})
+	c.restore(directory, RestoreOptions{})
 	c.expectExactConservation()
 }
 

@@ -123,11 +123,15 @@ func (c *testCluster) openChain(payer, payee payword.AccountID) (terms payword.T
 	request := &protocol.Open{Session: c.startSession(payer), Sequence: 1, UseCash: true, Chains: []protocol.ChainRequest{{Payee: handle, Length: 50}}}
 	result := c.applyBatch(payer.Shard(testShardCount), func(b *ledger.Batch) { b.Open(payer, request) })
 	grant := result.Grants[0]
-	terms = payword.Terms{Chain: grant.Chain, Length: grant.Length, Class: grant.Class, Price: result.Tariff.Price, Fee: result.Tariff.Fee, Payee: handle}
+	terms = payword.Terms{Chain: grant.Chain, Length: grant.Length, Class: grant.Class, Price: result.Tariff.Price, Fee: result.Tariff.Fee}
+	terms.Payer, terms.Payee = payer, handle
 	return terms, grant.Code == protocol.CodeOK
 }
 
 func (c *testCluster) redeemChain(terms payword.Terms, index uint16, final bool) ledger.Credit {
+	if c.shards[terms.Chain.PayeeShard].ConflictsWithSurvivor(&terms) {
+		return ledger.Credit{Code: protocol.CodeChainLost}
+	}
 	redemptions := []payword.Redemption{{Terms: terms, Index: index, Final: final}}
 	return c.applyBatch(terms.Chain.PayeeShard, func(b *ledger.Batch) { b.Redeem(terms.Payee.Account, redemptions) }).Credits[0]
 }

@@ -152,16 +152,6 @@ func (r *replayer) applyRecord(record *feed.Record) error {
 // isBlocked reports, after advance, whether the next entry lacks its dependencies.
 func (r *replayer) isBlocked() bool { return len(r.pending) > 0 }
 
-// applyUnmatched applies the next entry of a blocked replayer.
-func (r *replayer) applyUnmatched(reconciler *ledger.Reconciler) error {
-	record, rest, err := feed.ParseRecord(r.pending)
-	if err != nil {
-		return err
-	}
-	r.pending = rest
-	return reconciler.ApplyUnmatched(r.state, func() error { return r.applyRecord(&record) })
-}
-
 // readMore fills pending or crosses a gap, and reports whether it did either.
 func (r *replayer) readMore() (more bool, err error) {
 	// These are read before the log, which a concurrent fetch may extend.
@@ -225,7 +215,7 @@ func (r *replayer) crossGap(file snapshotFile) bool {
 }
 
 // hasReachedEnd reports, after advance, whether no damage has ended the replay early.
-func (r *replayer) hasReachedEnd(end Cursor) bool { return r.isBlocked() || !end.isAfter(r.cursor) }
+func (r *replayer) hasReachedEnd(end Cursor) bool { return !end.isAfter(r.cursor) }
 
 func (a *Archive) newReplayers(accept func(snapshotFile) bool) []*replayer {
 	replayers := make([]*replayer, len(a.shards))

@@ -25,9 +25,6 @@ var ErrDamaged = errors.New("the archive is damaged")
 
 // RestoreOptions configures [Writer.Restore].
 type RestoreOptions struct {
-	// StopAtCut skips the entries after the last consistent cut, although they
-	// were acknowledged. No credit is then left without escrow.
-	StopAtCut bool
 	// MinGeneration raises the new generation.
 	MinGeneration uint16
 	// AcceptDataLoss restores what is readable of a damaged archive.
@@ -55,23 +52,19 @@ type Restored struct {
 	HasOutdatedNames bool `json:"has_outdated_names"`
 	// Damage describes the damaged files that the restore needed.
 	Damage []string `json:"damage"`
-	// Consistent is false if a snapshot may depend on entries that
-	// the archive lacks. Such differences between shards cannot be reconciled.
-	Consistent bool `json:"consistent"`
-	// UnmatchedEntryCount is the number of archived entries after the last
-	// consistent cut. They are applied unless RestoreOptions.StopAtCut is set.
-	UnmatchedEntryCount uint64 `json:"unmatched_entry_count"`
-	ledger.Reconciliation
+	// WriteOff is the value that payees have redeemed from chains whose payment is lost, less the value that payers
+	// have settled for lost redemptions. Audit has the sum of all restores.
+	WriteOff int64 `json:"restore_write_off"`
 	Audit ledger.AuditResult `json:"audit"`
 }
 
 // Restore rebuilds every shard from its last snapshot and all entries after it,
-// reconciles the shards, and starts a new generation, in which no lost chain can
-// be redeemed.
+// aligns the shards, and starts a new generation, in which no lost chain can
+// be redeemed. The shards may end at any times. It changes no account.
 func (w *Writer) Restore(ctx context.Context, options RestoreOptions) (*Restored, error) {
 	w.checkFirstFetch()
 	replayers := w.newReplayers(acceptAny)
-	restored := &Restored{Consistent: !w.manifest.Incomplete, Damage: []string{}}
+	restored := &Restored{Damage: []string{}}
 	var ledgers []*ledger.Shard
 	writeErrors := make([]error, len(replayers))
 	// replayed holds, by shard, the segments with references that the replay closes.
@@ -87,21 +80,13 @@ func (w *Writer) Restore(ctx context.Context, options RestoreOptions) (*Restored
 			}
 		}
 	}
-	if err := advanceToCut(ctx, replayers); err != nil {
+	if err := forEachShard(replayers, func(r *replayer) error { return r.advance(ctx, nil) }); err != nil {
 		return nil, err
 	}
 	newestGeneration := w.manifest.RestoredGeneration
 	for _, r := range replayers {
-		end, generation := r.archive.findEnd()
-		if r.isBlocked() && end.Timeline == r.cursor.Timeline {
-			restored.UnmatchedEntryCount += end.EntryCount - r.cursor.EntryCount
-		}
+		_, generation := r.archive.findEnd()
 		newestGeneration = max(newestGeneration, generation)
-	}
-	if !options.StopAtCut {
-		if err := restored.applyUnmatchedEntries(ctx, replayers, ledgers); err != nil {
-			return nil, err
-		}
 	}
 	restored.Time = findEarliestTime(ledgers)
 	restored.LostAfter, restored.HasOutdatedNames = restored.Time, slices.ContainsFunc(replayers, (*replayer).hasOutdatedNames)
@@ -121,6 +106,7 @@ func (w *Writer) Restore(ctx context.Context, options RestoreOptions) (*Restored
 	if err := errors.Join(restored.startGeneration(options.EditMetadata), errors.Join(writeErrors...), forEachShard(replayers, (*replayer).writeSpills)); err != nil {
 		return nil, err
 	}
+	restored.WriteOff = ledger.AlignShards(ledgers)
 	for id, r := range replayers {
 		restored.lowerCutoff(r, replayed[id])
 	}
@@ -184,7 +170,6 @@ func (r *Restored) checkDamage(replayers []*replayer, isAccepted bool) error {
 		}
 		return nil
 	})
-	r.Consistent = r.Consistent && !losesEntries
 	if isAccepted || !losesEntries && !losesHistory {
 		return nil
 	}
@@ -193,28 +178,6 @@ func (r *Restored) checkDamage(replayers []*replayer, isAccepted bool) error {
 		loss = "A restore could lose any write after " + r.Time.Format(time.RFC3339)
 	}
 	return fmt.Errorf("%w:\n%s\n%s. Use another copy of the archive, or repeat with --accept-data-loss", ErrDamaged, strings.Join(r.Damage, "\n"), loss)
-}
-
-// applyUnmatchedEntries advances every replayer from the cut to its end, and
-// reconciles the shards. It keeps them as close to a cut as it can, so that the
-// reconciler holds only the differences, even if one archive ends hours early.
-func (r *Restored) applyUnmatchedEntries(ctx context.Context, replayers []*replayer, ledgers []*ledger.Shard) error {
-	reconciler := ledger.NewReconciler(ledgers)
-	for slices.ContainsFunc(replayers, (*replayer).isBlocked) {
-		for _, blocked := range replayers {
-			if !blocked.isBlocked() {
-				continue
-			}
-			if err := blocked.applyUnmatched(reconciler); err != nil {
-				return err
-			}
-		}
-		if err := advanceToCut(ctx, replayers); err != nil {
-			return err
-		}
-	}
-	r.Reconciliation = reconciler.Reconcile()
-	return nil
 }
 
 func findEarliestTime(shards []*ledger.Shard) (earliest time.Time) {
@@ -228,22 +191,24 @@ func findEarliestTime(shards []*ledger.Shard) (earliest time.Time) {
 	return earliest
 }
 
-// startGeneration also delivers all settlement, so that every shard knows which
-// chains survived before any shard serves.
+// startGeneration applies the same entry to every shard, under a new random identity.
 func (r *Restored) startGeneration(editMetadata func([]byte) ([]byte, error)) error {
 	batch, results := ledger.NewBatch(uint16(len(r.Shards))), new(ledger.Results)
-	applyBatch := func(shard *history.Recorder) error {
-		defer batch.Reset()
-		return shard.Apply(batch.Finish(time.Now(), ledger.DefaultTariff()), results)
-	}
 	var restoreID ledger.RestoreID
 	_, _ = cryptorand.Read(restoreID[:]) // It cannot fail.
 	r.ID = hex.EncodeToString(restoreID[:])
 	incarnation := 1 + rand.Uint32N(ledger.MaxIncarnation)
+	writer := op.DrawWriterID()
+	// The clock of the restoring host is not confirmed, so the entries get the latest time of any shard.
+	var entryTime time.Time
 	for _, shard := range r.Shards {
-		// Only the latest version keeps the names of the sessions that the generation ends.
+		entryTime = shard.Ledger.ClampTime(entryTime)
+	}
+	for _, shard := range r.Shards {
+		batch.Reset()
 		batch.Append(&op.Upgrade{Version: op.LatestVersion})
-		batch.Append(&op.StartGeneration{Generation: r.Generation, IsConsistent: r.Consistent})
+		batch.Append(&op.SetWriter{Writer: writer})
+		batch.Append(&op.StartGeneration{Generation: r.Generation, IsConsistent: true})
 		if stored := shard.Ledger.Read(&op.GetMetadata{}); editMetadata != nil && len(stored.Record) > 0 {
 			record, err := editMetadata(stored.Record)
 			if err != nil {
@@ -251,31 +216,13 @@ func (r *Restored) startGeneration(editMetadata func([]byte) ([]byte, error)) er
 			}
 			batch.Append(&op.SetMetadata{ExpectedVersion: uint64(uint32(stored.Number)), Record: record})
 		}
-		if err := applyBatch(shard); err != nil {
+		if err := shard.Apply(batch.Finish(entryTime, ledger.DefaultTariff()), results); err != nil {
 			return err
 		}
 		if index := slices.IndexFunc(results.Operations, func(result ledger.Result) bool { return result.Code != protocol.CodeOK }); index >= 0 {
 			return fmt.Errorf("operation %d of the entry that starts generation %d has code %v", index, r.Generation, results.Operations[index].Code)
 		}
 		shard.Ledger.MarkRestored(restoreID, incarnation)
-	}
-	for _, source := range r.Shards {
-		for id, destination := range r.Shards {
-			for {
-				message, itemCount := source.Ledger.AppendSettlement(nil, uint16(id), ledger.Cursor{})
-				if itemCount == 0 {
-					break
-				}
-				batch.Append(&op.Deliver{Message: message})
-				if err := applyBatch(destination); err != nil {
-					return err
-				}
-				batch.Append(results.Operations[0].Cursor.BuildAcknowledge(uint16(id)))
-				if err := applyBatch(source); err != nil {
-					return err
-				}
-			}
-		}
 	}
 	return nil
 }

@@ -1,10 +1,14 @@
 package archive
 
 import (
+	"bytes"
+	"encoding/binary"
 	"os"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/ledger"
@@ -60,7 +64,7 @@ func (c *testCluster) expectExactConservation() {
 	audit := ledger.Audit(reports, reports)
 	totals := audit.Totals
 	funded := totals.Deposited.Sum() - totals.ChargedBack.Sum() - totals.DebtRepaid.Sum()
-	held := audit.Available.Sum() + audit.Escrow.Sum() + totals.Fees + totals.SpentQuality
+	held := audit.Available.Sum() + audit.Escrow.Sum() + totals.Fees + totals.SpentQuality - audit.RestoreWriteOff
 	if !audit.Balanced || funded != held {
 		c.t.Fatalf("%d is funded and %d is held, expected them equal and balanced: %+v", funded, held, audit)
 	}
@@ -81,8 +85,8 @@ func TestBackupUnderLoadRestoresConsistently(t *testing.T) {
 		c.stepsPerRead = 0
 
 		// Restore fails unless the exact audit passes.
-		if restored := c.restore(directory, RestoreOptions{StopAtCut: true}); !restored.Consistent || restored.Generation != 1 {
-			t.Fatalf("Restore = %+v, expected a consistent generation 1", restored)
+		if restored := c.restore(directory, RestoreOptions{}); restored.Generation != 1 {
+			t.Fatalf("Restore = %+v, expected generation 1", restored)
 		}
 		for index, account := range c.accounts {
 			if earned := c.getBalance(account).Earned; earned < earnedBefore[index] {
@@ -99,6 +103,7 @@ func TestBackupUnderLoadRestoresConsistently(t *testing.T) {
 	}
 }
 
+// The credit without a payer is bounded by what was redeemed before the restore, and the restore reports it.
 func TestRestoreWritesOffARedemptionWithoutItsOpen(t *testing.T) {
 	c, directory := newFundedCluster(t)
 	c.backUp(directory)
@@ -106,20 +111,19 @@ func TestRestoreWritesOffARedemptionWithoutItsOpen(t *testing.T) {
 	c.redeemChain(terms, 7, false)
 	c.fetchOneShard(directory, 1)
 
-	if restored := c.restore(directory, RestoreOptions{StopAtCut: true}); restored.UnmatchedEntryCount != 1 || c.getBalance(testPayee).Cash != 0 {
-		t.Errorf("Restore = %+v, expected it to skip the redemption", restored)
-	}
 	restored := c.restore(directory, RestoreOptions{})
-	testutil.RequireEqual(t, "generation", restored.Generation, 2)
-	testutil.RequireEqual(t, "reconciliation", restored.Reconciliation, ledger.Reconciliation{UnfundedCredit: 700})
+	testutil.RequireEqual(t, "generation", restored.Generation, 1)
+	testutil.RequireEqual(t, "write-off", restored.WriteOff, 700)
+	testutil.RequireEqual(t, "write-off of the audit", restored.Audit.RestoreWriteOff, 700)
+	testutil.RequireEqual(t, "payer's balance", c.getBalance(testPayer), protocol.Balance{Cash: payerFunds})
 	testutil.RequireEqual(t, "payee's cash", c.getBalance(testPayee).Cash, 630)
-	testutil.RequireEqual(t, "fees", restored.Audit.Totals.Fees, -630)
+	testutil.RequireEqual(t, "fees", restored.Audit.Totals.Fees, 70)
 	testutil.RequireEqual(t, "liability", restored.Audit.Totals.Liability().Cash, payerFunds+630)
 	testutil.RequireEqual(t, "code of the lost chain", c.redeemChain(terms, 8, false).Code, protocol.CodeChainLost)
 	c.expectExactConservation()
 }
 
-func TestRestoreRefundsASettlementWithoutItsRedemption(t *testing.T) {
+func TestRestoreWritesOffASettlementWithoutItsRedemption(t *testing.T) {
 	c, directory := newFundedCluster(t)
 	terms, _ := c.openChain(testPayer, testPayee)
 	c.redeemChain(terms, 3, false)
@@ -128,9 +132,10 @@ func TestRestoreRefundsASettlementWithoutItsRedemption(t *testing.T) {
 	c.deliverSettlement(1, 0)
 	c.fetchOneShard(directory, 0)
 
-	testutil.RequireEqual(t, "reconciliation", c.restore(directory, RestoreOptions{}).Reconciliation, ledger.Reconciliation{RefundedCredit: 400})
-	testutil.RequireEqual(t, "payer's balance", c.getBalance(testPayer), protocol.Balance{Cash: payerFunds - 300})
-	testutil.RequireEqual(t, "code of a refunded token", c.redeemChain(terms, 8, false).Code, protocol.CodeAlreadyFinal)
+	testutil.RequireEqual(t, "write-off", c.restore(directory, RestoreOptions{}).WriteOff, -400)
+	testutil.RequireEqual(t, "payer's balance", c.getBalance(testPayer), protocol.Balance{Cash: payerFunds - 700})
+	testutil.RequireEqual(t, "payee's cash", c.getBalance(testPayee).Cash, 270)
+	testutil.RequireEqual(t, "code of a further token", c.redeemChain(terms, 8, false).Code, protocol.CodeAlreadyFinal)
 	c.expectExactConservation()
 }
 
@@ -151,7 +156,7 @@ func TestRestoreClosesAChainWhoseSealOnlyThePayerHas(t *testing.T) {
 	c.fetchOneShard(directory, 0)
 
 	c.restore(directory, RestoreOptions{})
-	testutil.RequireEqual(t, "code of a refunded token", c.redeemChain(terms, 1, false).Code, protocol.CodeAlreadyFinal)
+	testutil.RequireEqual(t, "code of a refunded token", c.redeemChain(terms, 1, false).Code, protocol.CodeChainLost)
 	c.expectExactConservation()
 }
 
@@ -160,10 +165,10 @@ func TestRestoreRepeatsSettlementThatThePayerLacks(t *testing.T) {
 	terms, _ := c.openChain(testPayer, testPayee)
 	c.backUp(directory)
 	c.redeemChain(terms, 7, true)
-	c.deliverSettlement(1, 0)
 	c.fetchOneShard(directory, 1)
 
-	testutil.RequireEqual(t, "reconciliation", c.restore(directory, RestoreOptions{}).Reconciliation, ledger.Reconciliation{})
+	testutil.RequireEqual(t, "write-off", c.restore(directory, RestoreOptions{}).WriteOff, 0)
+	c.deliverAllSettlement()
 	testutil.RequireEqual(t, "payer's balance", c.getBalance(testPayer), protocol.Balance{Cash: payerFunds - 700})
 }
 
@@ -180,7 +185,7 @@ func TestRestoreClaimsTheReferenceOfEveryDeposit(t *testing.T) {
 }
 
 func TestRestoreKeepsEveryArchivedEntry(t *testing.T) {
-	var sum ledger.Reconciliation
+	var lowestWriteOff, highestWriteOff int64
 	for seed := range uint64(30) {
 		c, directory := newTestCluster(t, seed), t.TempDir()
 		c.runSteps(300)
@@ -193,12 +198,12 @@ func TestRestoreKeepsEveryArchivedEntry(t *testing.T) {
 			archived[id] = c.shards[id].Status().Totals
 		}
 		restored := c.restore(directory, RestoreOptions{})
-		sum.UnfundedCredit += restored.UnfundedCredit
-		sum.RefundedCredit += restored.RefundedCredit
+		lowestWriteOff, highestWriteOff = min(lowestWriteOff, restored.WriteOff), max(highestWriteOff, restored.WriteOff)
 		for id, expected := range archived {
 			totals := c.shards[id].Status().Totals
-			if totals.Deposited != expected.Deposited || totals.Earned != expected.Earned || totals.SpentQuality != expected.SpentQuality {
-				t.Fatalf("shard %d has the totals %+v, expected the deposits, earnings and spends of %+v", id, totals, expected)
+			totals.RestoreWriteOff = ledger.ClassAmounts{}
+			if totals != expected {
+				t.Fatalf("shard %d has the totals %+v, expected %+v", id, totals, expected)
 			}
 		}
 		c.runSteps(300)
@@ -207,8 +212,8 @@ func TestRestoreKeepsEveryArchivedEntry(t *testing.T) {
 		c.expectStatements(directory)
 		c.expectAudit(directory, testShardCount)
 	}
-	if sum.UnfundedCredit == 0 || sum.RefundedCredit == 0 {
-		t.Errorf("the restores reconciled %+v, expected both kinds of difference", sum)
+	if lowestWriteOff == 0 || highestWriteOff == 0 {
+		t.Errorf("the write-offs range from %d to %d, expected both signs", lowestWriteOff, highestWriteOff)
 	}
 }
 
@@ -240,8 +245,8 @@ func TestRestoreStatesItsLoss(t *testing.T) {
 	lastBackup := c.now
 	c.runDays(1, 100)
 	restored := c.restore(directory, RestoreOptions{})
-	if !restored.LostAfter.Equal(lastBackup) || restored.Audit.LostCredit != ledger.UnknownAmount || len(restored.Audit.Losses) != testShardCount {
-		t.Errorf("Restore = %+v, expected a loss of unknown amount on each shard after %v", restored, lastBackup)
+	if !restored.LostAfter.Equal(lastBackup) || len(restored.Audit.Losses) != testShardCount {
+		t.Errorf("Restore = %+v, expected a loss on each shard after %v", restored, lastBackup)
 	}
 	gaps := c.buildStatement("", c.accounts[0]).Gaps
 	if len(gaps) != 1 || gaps[0].Cause != history.CauseLostWrites || !gaps[0].After.Equal(lastBackup) {
@@ -296,18 +301,43 @@ func TestRestoreAfterBrokersDividedTheirHistoryDifferently(t *testing.T) {
 	c.expectStatements("")
 }
 
-func TestUnbalancedLedgerIsRestoredOnlyWithItsViolations(t *testing.T) {
+// Only disks that have served after a rollback can have credited a chain beyond its escrow.
+func TestRestoreWritesOffCreditBeyondAnEscrow(t *testing.T) {
 	c, directory := newFundedCluster(t)
 	terms, _ := c.openChain(testPayer, testPayee)
 	c.redeemChain(terms, 2*terms.Length, true)
 	c.deliverAllSettlement()
 	c.backUp(directory)
+	testutil.RequireEqual(t, "write-off", c.restore(directory, RestoreOptions{}).WriteOff, int64(terms.Length)*int64(terms.Price))
+	c.expectExactConservation()
+}
+
+// raisePayerFunds adds 1 to the cash of testPayer, and to no counter.
+func (c *testCluster) raisePayerFunds() {
+	var buffer bytes.Buffer
+	snapshot := c.shards[0].Snapshot()
+	defer snapshot.Release()
+	testutil.Must(snapshot.WriteTo(&buffer))
+	const checksumSize = 8
+	data := buffer.Bytes()[:buffer.Len()-checksumSize]
+	// The totals have the first copy of the amount, and the account has the second.
+	amount := binary.LittleEndian.AppendUint64(nil, payerFunds)
+	_, rest, _ := bytes.Cut(data, amount)
+	rest[bytes.Index(rest, amount)]++
+	testutil.RequireNoError(c.t, c.shards[0].Restore(bytes.NewReader(binary.LittleEndian.AppendUint64(data, xxh3.Hash(data)))))
+}
+
+func TestUnbalancedLedgerIsRestoredOnlyWithItsViolations(t *testing.T) {
+	c, directory := newFundedCluster(t)
+	c.raisePayerFunds()
+	c.dropRecords()
+	c.backUp(directory)
 	if _, err := c.tryRestore(t, directory, RestoreOptions{}); err == nil || !strings.Contains(err.Error(), "fails its audit") {
-		t.Errorf("the restore of a chain that was credited beyond its escrow ended with %v", err)
+		t.Errorf("the restore of a balance without a deposit ended with %v", err)
 	}
 	c.updateArchive(directory, func(writer *Writer) {
 		restored := testutil.Must(writer.Restore(t.Context(), RestoreOptions{AcceptDataLoss: true}))
-		if restored.Audit.Balanced || len(restored.Damage) != 1 || !strings.Contains(restored.Damage[0], "exceeds unrefunded escrow") {
+		if restored.Audit.Balanced || len(restored.Damage) != 1 || !strings.Contains(restored.Damage[0], "cash in balances and escrow") {
 			t.Errorf("the accepted restore has the audit %+v and the damage %q", restored.Audit, restored.Damage)
 		}
 	})
