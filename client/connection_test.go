@@ -50,7 +50,7 @@ func TestFirstCommitmentTakesTwoFrames(t *testing.T) {
 		close(released)
 		completeExchange()
 		f.requireFrames("joiner",
-			[]protocol.Type{protocol.TypeHello, protocol.TypeAnnounce, protocol.TypeFindPeers},
+			[]protocol.Type{protocol.TypeHello, protocol.TypeAcceptExtensions, protocol.TypeAnnounce, protocol.TypeFindPeers},
 			[]protocol.Type{protocol.TypeSignal, protocol.TypeSignal, protocol.TypeOpen})
 		if len(opens) != 2 || !opens[0].First || opens[1].First {
 			t.Errorf("open events are %+v, expected two, of which one is First", opens)

@@ -136,7 +136,7 @@ func TestIdleClientLeavesAGatewayThatSendsNoPing(t *testing.T) {
 		advanceTime(protocol.IdleTimeout - time.Second)
 		f.requireFrames("alice")
 		advanceTime(2 * time.Second)
-		f.requireFrames("alice", []protocol.Type{protocol.TypeHello})
+		f.requireFrames("alice", []protocol.Type{protocol.TypeHello, protocol.TypeAcceptExtensions})
 		testutil.RequireEqual(t, "Connections", client.Stats().Connections, 2)
 		testutil.RequireEqual(t, "Connected", client.Connected(), true)
 	})
@@ -210,7 +210,7 @@ func TestConfiguredAddressNeedsNoDirectory(t *testing.T) {
 				return nil, errors.New("no directory")
 			}
 		})
-		f.requireFrames("alice", []protocol.Type{protocol.TypeHello, protocol.TypeGetDirectory})
+		f.requireFrames("alice", []protocol.Type{protocol.TypeHello, protocol.TypeAcceptExtensions, protocol.TypeGetDirectory})
 		conn := f.findConn(client)
 		conn.Push(&Directory{Version: protocol.Version, Gateways: []string{"b:1"}})
 		completeExchange()

@@ -92,8 +92,9 @@ func (n *connection) buildFrame(now time.Time) []byte {
 
 func (n *connection) appendHello(frame []byte, requestID uint32) []byte {
 	frame = protocol.AppendMessage(frame, requestID, &protocol.Hello{Version: protocol.Version, LoginToken: n.loginToken})
+	// A refusal with request ID 0 would concern the connection, whereas those of these messages are ignored.
+	frame = protocol.AppendMessage(frame, n.env.requests.allocateRequestID(), &protocol.AcceptExtensions{})
 	if n.gateways.directory == nil {
-		// With a request ID, the refusal of a gateway that lacks this message is ignored.
 		frame = protocol.AppendMessage(frame, n.env.requests.allocateRequestID(), &protocol.GetDirectory{})
 	}
 	return frame

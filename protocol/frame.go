@@ -10,7 +10,8 @@
 //
 // The type selects the range: 1 is Error, 2 to 31 are handled by the gateway,
 // 32 to 63 are a viewer's ledger requests and their replies, which the gateway
-// forwards undecoded, and 64 and above pass between services only.
+// forwards undecoded, and 64 to 127 pass between services only. Bit 7 of the type
+// byte marks a body that is followed by an extension; see [ExtendedMessage].
 package protocol
 
 import (
@@ -48,7 +49,13 @@ type Message interface {
 // AppendMessage appends message to frame, or an Error if its body exceeds MaxBodySize.
 func AppendMessage(frame []byte, requestID uint32, message Message) []byte {
 	start := len(frame)
-	return FinishMessage(codec.Append(BeginMessage(frame, message.Type(), requestID), message), start)
+	encoder := codec.NewEncoder(BeginMessage(frame, message.Type(), requestID))
+	message.Transcode(&encoder)
+	extensionStart := len(encoder.Buffer())
+	if extended, isExtended := message.(ExtendedMessage); isExtended {
+		extended.TranscodeExtension(&encoder)
+	}
+	return FinishExtendedMessage(encoder.Buffer(), start, extensionStart)
 }
 
 // BeginMessage appends a header to frame. The caller appends the body and then
@@ -71,7 +78,7 @@ func FinishMessage(frame []byte, start int) []byte {
 
 func replaceOversizeMessage(frame []byte, start int) []byte {
 	message := RawMessage(frame[start:])
-	refusal := Errorf(CodeTooLarge, "message of type %d has a body of %d bytes, maximum %d", message.Type(), len(message.Body()), MaxBodySize)
+	refusal := Errorf(CodeTooLarge, "message of type %d has a body of %d bytes, maximum %d", message.Type(), len(message)-HeaderSize, MaxBodySize)
 	return append(frame[:start], AppendMessage(nil, message.RequestID(), refusal)...)
 }
 
@@ -91,13 +98,23 @@ func SplitMessage(frame []byte) (message RawMessage, rest []byte, err *Error) {
 }
 
 // Type returns the type of the body.
-func (m RawMessage) Type() Type { return Type(m[0]) }
+func (m RawMessage) Type() Type {
+	if m.isExtended() {
+		return Type(m[0] &^ extendedFlag)
+	}
+	return Type(m[0])
+}
 
 // RequestID returns the ID that relates a reply to its request.
 func (m RawMessage) RequestID() uint32 { return binary.LittleEndian.Uint32(m[1:]) }
 
-// Body returns the encoded body.
-func (m RawMessage) Body() []byte { return m[HeaderSize:] }
+// Body returns the encoded body, without the extension.
+func (m RawMessage) Body() []byte {
+	if m.isExtended() {
+		return m[HeaderSize:m.findExtensionStart()]
+	}
+	return m[HeaderSize:]
+}
 
 // CheckRequest returns nil if m is exactly one message and not an Error. A sender thus
 // learns that FinishMessage has replaced its request.
@@ -112,12 +129,12 @@ func (m RawMessage) CheckRequest() *Error {
 	return cmp.Or(m.Decode(refusal), refusal)
 }
 
-// Decode decodes the body into message. If m is an Error and message is not,
+// Decode decodes m into message. If m is an Error and message is not,
 // Decode returns that Error. Byte slices in message alias m.
 func (m RawMessage) Decode(message Message) *Error {
 	switch m.Type() {
 	case message.Type():
-		return ClassifyDecodeError(m.Type(), codec.Decode(m.Body(), message))
+		return ClassifyDecodeError(m.Type(), m.decodeFields(message))
 	case TypeError:
 		refusal := new(Error)
 		if err := m.Decode(refusal); err != nil {

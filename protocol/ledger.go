@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/payword"
@@ -143,6 +144,10 @@ func (m *Redeem) Transcode(c *codec.Codec) {
 	}
 }
 
+// ClosedIndexRetention is the serving time for which a shard keeps the credited index of a closed
+// chain, at least. It covers a repeat that waits for two periodic frames.
+const ClosedIndexRetention = 5 * time.Minute
+
 // Redeemed answers Redeem with one result for each redemption.
 type Redeemed struct {
 	Results []RedeemResult `json:"results"`
@@ -154,8 +159,11 @@ type Redeemed struct {
 // RedeemResult is the outcome of one redemption.
 type RedeemResult struct {
 	Code Code `json:"code"`
-	// CreditedCount is the number of tokens that this redemption credited.
+	// CreditedCount is the number of tokens that this attempt credited, so it is 0 in a repeat.
 	CreditedCount uint16 `json:"credited_count"`
+	// CreditedIndex is the number of the chain's tokens that are credited, whoever has submitted them. It is
+	// known with CodeOK, and with CodeAlreadyFinal for ClosedIndexRetention after the chain was closed.
+	CreditedIndex OptionalIndex `json:"credited_index,omitzero"`
 	// ReceiptTag, with the redemption's index and token, is the next anchor.
 	// It is zero for a final or refused redemption.
 	ReceiptTag payword.Tag `json:"receipt_tag,omitzero"`
@@ -173,6 +181,18 @@ func (m *Redeemed) Transcode(c *codec.Codec) {
 	c.Bool(&m.HasBalance)
 	if m.HasBalance {
 		m.Balance.Transcode(c)
+	}
+}
+
+// TranscodeExtension implements ExtendedMessage.
+func (m *Redeemed) TranscodeExtension(c *codec.Codec) {
+	hasIndexes := c.HasSuffix(true)
+	for index := range m.Results {
+		if hasIndexes {
+			m.Results[index].CreditedIndex.Transcode(c)
+		} else {
+			m.Results[index].CreditedIndex = OptionalIndex{}
+		}
 	}
 }
 

@@ -46,6 +46,8 @@ func (h *Hub) handleMessages(v *viewer, input []byte) {
 			h.rejectViewer(v, 0, protocol.Errorf(protocol.CodeTooLarge, "more than %d bytes follow an unanswered Hello", maxDeferredInputSize))
 		default:
 			v.deferredInput = append(v.deferredInput, message...)
+			// This message also applies to the Welcome, which precedes the deferred input.
+			v.acceptsExtensions = v.acceptsExtensions || message.Type() == protocol.TypeAcceptExtensions
 		}
 		input = rest
 	}
@@ -67,6 +69,9 @@ func (h *Hub) handleMessage(v *viewer, message protocol.RawMessage) {
 	case v.account == nil:
 		refusal = protocol.Errorf(protocol.CodeUnauthenticated, "the first message has type %d, expected Hello (%d)", message.Type(), protocol.TypeHello)
 	case message.Type() == protocol.TypePong:
+	case message.Type() == protocol.TypeAcceptExtensions:
+		refusal = message.Decode(new(protocol.AcceptExtensions))
+		v.acceptsExtensions = true
 	case message.Type() == protocol.TypeGetDirectory:
 		refusal = h.logins.handleGetDirectory(v, message)
 	case h.hasLoginExpired(v):

@@ -43,7 +43,11 @@ func (o *outbox) beginOutput(v *viewer) []byte {
 // commitOutput completes beginOutput. If the new message does not fit the frame,
 // it sends the earlier ones first, which may close v.
 func (o *outbox) commitOutput(v *viewer, output []byte) {
-	if previousSize := len(v.output); len(output) > protocol.MaxFrameSize {
+	previousSize := len(v.output)
+	if !v.acceptsExtensions {
+		output = protocol.RemoveExtension(output, previousSize)
+	}
+	if len(output) > protocol.MaxFrameSize {
 		o.sendFrame(v, output[:previousSize])
 		output = append(output[:0], output[previousSize:]...)
 	}

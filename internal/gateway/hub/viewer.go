@@ -83,6 +83,8 @@ type viewer struct {
 	probed       bool
 	behindProxy  bool
 	peersEnabled bool
+	// acceptsExtensions is set by protocol.AcceptExtensions.
+	acceptsExtensions bool
 
 	membership    trackerclient.Membership
 	signals       signalLog

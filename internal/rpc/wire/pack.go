@@ -1,8 +1,6 @@
 package wire
 
 import (
-	"encoding/binary"
-
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -14,11 +12,11 @@ const (
 	redeemPrefixSize = protocol.HeaderSize + 3
 )
 
-// countRedemptions returns the number of redemptions that fill a message with the given
-// header, or 0 if it is not a protocol.Redeem of such a size.
-func countRedemptions(header protocol.RawMessage) int {
-	size := protocol.HeaderSize + int(binary.LittleEndian.Uint16(header[protocol.HeaderSize-2:])) - redeemPrefixSize
-	if header.Type() != protocol.TypeRedeem || size%redemptionSize != 0 {
+// countRedemptions returns the number of redemptions that fill the body of message, or 0 if
+// it is not a protocol.Redeem of such a size.
+func countRedemptions(message protocol.RawMessage) int {
+	size := protocol.HeaderSize + len(message.Body()) - redeemPrefixSize
+	if message.Type() != protocol.TypeRedeem || size%redemptionSize != 0 {
 		return 0
 	}
 	return size / redemptionSize

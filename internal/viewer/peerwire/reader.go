@@ -39,11 +39,11 @@ func (r *Reader) ReadMessage() (protocol.Message, error) {
 	}
 	r.buffer = slices.Grow(r.buffer, bodySize)
 	raw := protocol.RawMessage(r.buffer[:protocol.HeaderSize+bodySize])
+	if _, err := io.ReadFull(r.stream, raw[protocol.HeaderSize:]); err != nil {
+		return nil, err
+	}
 	if int(raw.Type()) >= len(messageConstructors) || messageConstructors[raw.Type()] == nil {
 		return nil, fmt.Errorf("%w: message type %d is not defined", ErrViolation, raw.Type())
-	}
-	if _, err := io.ReadFull(r.stream, raw.Body()); err != nil {
-		return nil, err
 	}
 	if r.messages[raw.Type()] == nil {
 		r.messages[raw.Type()] = messageConstructors[raw.Type()]()

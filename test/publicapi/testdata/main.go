@@ -121,6 +121,7 @@ func connectGateway(dialer client.Dialer, token string) *connection {
 	check(err)
 	c := &connection{Conn: conn}
 	c.call(&protocol.Hello{Version: protocol.Version, LoginToken: token}, &c.welcome)
+	c.sendMessage(0, new(protocol.AcceptExtensions))
 	return c
 }
 
