@@ -8,28 +8,22 @@ import (
 )
 
 // GetEntitlement asks for a linearizable read of what the sender has bought, and of the current price.
-type GetEntitlement struct {
-	// OmitsBillPeriod selects the empty request, whose reply lacks EntitlementState.BillPeriod.
-	OmitsBillPeriod bool `json:"-"`
-}
+type GetEntitlement struct{}
 
 // Type implements Message.
 func (*GetEntitlement) Type() Type { return TypeGetEntitlement }
 
 // Transcode implements Message.
-func (m *GetEntitlement) Transcode(c *codec.Codec) {
-	hasBody := c.HasSuffix(!m.OmitsBillPeriod)
-	if c.Decoding() {
-		m.OmitsBillPeriod = !hasBody
-	}
-	if flags := uint8(1); hasBody {
-		if c.Uint8(&flags); flags != 1 {
-			c.Fail(fmt.Errorf("%w: flags are %d, expected 1", codec.ErrInvalid, flags))
-		}
+func (*GetEntitlement) Transcode(c *codec.Codec) {
+	flags := uint8(1)
+	c.Uint8(&flags)
+	if flags != 1 {
+		c.Fail(fmt.Errorf("%w: flags are %d, expected 1", codec.ErrInvalid, flags))
 	}
 }
 
-// transcodeBillPeriod encodes the last field of a message, which is absent if it is 0.
+// transcodeBillPeriod encodes the last field of a Purchase, which is absent if it is 0. The ledger
+// recognizes a repeat by this encoding, and a stored wallet may hold a purchase without a period.
 func transcodeBillPeriod(c *codec.Codec, period *uint32) {
 	switch {
 	case c.HasSuffix(*period != 0):
@@ -54,9 +48,9 @@ type EntitlementState struct {
 	BillAmount int64   `json:"bill_amount"`
 	BillSpent  int64   `json:"bill_spent"`
 	Balance    Balance `json:"balance"`
-	// BillPeriod is the number of the open period, or 0 until the ledger is upgraded.
-	BillPeriod uint32 `json:"bill_period,omitempty"`
-	// Frozen means that the account can neither open chains nor spend. It is sent only with BillPeriod.
+	// BillPeriod is the number of the open period.
+	BillPeriod uint32 `json:"bill_period"`
+	// Frozen means that the account can neither open chains nor spend.
 	Frozen bool `json:"frozen,omitempty"`
 }
 
@@ -68,11 +62,8 @@ func (m *EntitlementState) Transcode(c *codec.Codec) {
 	m.Entitlement.Transcode(c)
 	c.Fields(28).Int64(&m.ExpiresAt).Uint32(&m.QualityPrice).Int64(&m.BillAmount).Int64(&m.BillSpent).End()
 	m.Balance.Transcode(c)
-	if transcodeBillPeriod(c, &m.BillPeriod); m.BillPeriod != 0 {
-		c.Bool(&m.Frozen)
-	} else if c.Decoding() {
-		m.Frozen = false
-	}
+	c.Uint32(&m.BillPeriod)
+	c.Bool(&m.Frozen)
 }
 
 // BuildPurchase returns a Purchase that succeeds only while m still describes

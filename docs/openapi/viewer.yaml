@@ -313,7 +313,11 @@ components:
       required: [code, credited_count]
       properties:
         code: {$ref: '#/components/schemas/Code'}
-        credited_count: {type: integer, format: int64}
+        credited_count: {type: integer, format: int64, description: 'The tokens that the last attempt credited. It is 0 in a repeat, also in one that the gateway makes.'}
+        credited_index:
+          type: integer
+          format: int64
+          description: All credited tokens of the chain. It is present with ok, and with already_final for 5 minutes after the chain was closed.
         receipt_tag: {type: string, pattern: '^[0-9a-f]{32}$', description: 'With index and token, the next anchor.'}
     Spend:
       type: object

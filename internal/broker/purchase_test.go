@@ -59,12 +59,7 @@ func TestPurchaseHasOneEffectAtThePriceShown(t *testing.T) {
 	if state.Entitlement != entitlement || state.BillSpent != 300 || state.Balance.Cash != initialFunds-200_000-300 {
 		t.Errorf("the other device reads %+v, expected the entitlement %+v and one charge of each purchase", state, entitlement)
 	}
-	// A client that sends the empty request would refuse a longer reply.
-	var short protocol.EntitlementState
-	f.call(phone.shard, phone.id, &protocol.GetEntitlement{OmitsBillPeriod: true}, &short)
 	testutil.RequireEqual(t, "bill period", state.BillPeriod, 1)
-	state.BillPeriod = 0
-	testutil.RequireEqual(t, "reply to the empty request", short, state)
 	testutil.RequireNoError(t, entitlement.Verify(f.router.Metadata().Parameters.FindPublicKey(entitlement.KeyID), time.Now().Add(59*time.Minute)))
 }
 

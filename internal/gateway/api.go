@@ -101,8 +101,8 @@ func (s *Server) serveLedgerRequest(writer http.ResponseWriter, request *http.Re
 	}
 	shard, refusal := wire.RouteRequest(encoded, verified.Account, s.shardCount)
 	if refusal == nil {
-		refusal = repeatUnknownCall(request.Context(), reply, func(ctx context.Context) (*protocol.Error, <-chan protocol.RawMessage) {
-			return s.router.CallWithLateReply(ctx, shard, verified.Account, message, reply)
+		refusal = repeatUnknownCall(request.Context(), reply, func(ctx context.Context) *protocol.Error {
+			return s.router.Call(ctx, shard, verified.Account, message, reply)
 		})
 	}
 	if refusal == nil {

@@ -55,6 +55,8 @@ type Credit struct {
 	Code protocol.Code
 	// TokenCount is the number of tokens that were not credited before.
 	TokenCount uint16
+	// Index is the chain's high-water mark after the redemption. See protocol.RedeemResult.CreditedIndex.
+	Index protocol.OptionalIndex
 }
 
 // Cursor is a position in the settlement stream from one shard to another.

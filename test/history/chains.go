@@ -61,7 +61,8 @@ func (c *checker) collectChains() {
 	})
 	c.visitRedemptions(func(_ *Operation, attempt *Attempt, redemption *payword.Redemption, code protocol.Code) {
 		chain := c.chains[redemption.Terms.Chain]
-		if (code != protocol.CodeOK && code != protocol.CodeUnknown) || !chain.mayChange(redemption, attempt.Call) {
+		mayHaveEffect := code == protocol.CodeOK || code == protocol.CodeUnknown || code == protocol.CodeAlreadyFinal && attempt.mayBeRepeated()
+		if !mayHaveEffect || !chain.mayChange(redemption, attempt.Call) {
 			return
 		}
 		chain.maxMark = max(chain.maxMark, redemption.Index)
@@ -144,9 +145,10 @@ func (s chainState) observe(redemption *payword.Redemption, result *protocol.Red
 		next.expired = s.expired || result.Code == protocol.CodeExpired
 		possible = s.final || result.Code != protocol.CodeAlreadyFinal
 	}
-	if !possible || result.CreditedCount != creditedCount {
-		return s, 0, newViolation(RuleChain, "index %d of chain %v returned %v with %d tokens credited, in the state %+v",
-			redemption.Index, redemption.Terms.Chain, result.Code, result.CreditedCount, s)
+	hasWrongIndex := result.CreditedIndex.IsKnown && result.CreditedIndex.Value != next.mark
+	if !possible || result.CreditedCount != creditedCount || hasWrongIndex {
+		return s, 0, newViolation(RuleChain, "index %d of chain %v returned %v with %d tokens credited and the index %+v, in the state %+v",
+			redemption.Index, redemption.Terms.Chain, result.Code, result.CreditedCount, result.CreditedIndex, s)
 	}
 	return next, creditedCount, nil
 }

@@ -130,6 +130,10 @@ func TestValidHistoriesPass(t *testing.T) {
 		"an unknown attempt without effect": func(e *example) {
 			getLastAttempt(e.final).Redeemed[0] = protocol.RedeemResult{CreditedCount: 2}
 		},
+		"a redemption that its gateway has repeated": func(e *example) {
+			e.interim.Attempts[0].Endpoint = "gateway/http"
+			e.interim.Attempts[0].Redeemed[0] = protocol.RedeemResult{CreditedIndex: protocol.NewKnownIndex(4)}
+		},
 		"an old value from a read that overlaps the write": func(e *example) {
 			e.payeeRead.Attempts[0].Call, e.payeeRead.Attempts[0].Balance = e.interim.Attempts[0].Call, &protocol.Balance{}
 		},
@@ -153,6 +157,10 @@ func TestEachRuleCanFail(t *testing.T) {
 		change       func(*example)
 	}{
 		{"repeat is credited again", RuleChain, func(e *example) { getLastAttempt(e.interim).Redeemed[0].CreditedCount = 4 }},
+		{"credited index is wrong", RuleChain, func(e *example) {
+			getLastAttempt(e.interim).Redeemed[0].CreditedIndex = protocol.NewKnownIndex(3)
+		}},
+		{"first redemption over a WebSocket credits nothing", RuleChain, func(e *example) { e.interim.Attempts[0].Redeemed[0].CreditedCount = 0 }},
 		{"read misses a chargeback", RuleBalance, func(e *example) { e.addChargeback(0, 4000) }},
 		{"read misses a chargeback that another follows", RuleBalance, func(e *example) {
 			e.addChargeback(0, 4000)

@@ -84,10 +84,13 @@ func (b *stepBuilder) buildRedemption(redemption *payword.Redemption, result *pr
 	}
 }
 
+// mayBeRepeated reports whether the reply may be that of the gateway's own repeat, after a first copy
+// with an unknown outcome. The effect may then precede the reply's count and balance.
+func (a *Attempt) mayBeRepeated() bool { return strings.HasSuffix(a.Endpoint, "/http") }
+
 func (b *stepBuilder) addUnknownSteps(o *Operation) {
 	unknown, definite := o.findUnknownAttempt(), o.findDefiniteAttempt()
-	if unknown == nil && o.isAppliedOnce() && strings.HasSuffix(definite.Endpoint, "/http") {
-		// A gateway repeats an HTTP request whose outcome is unknown, so the balance in the reply may be later than the effect.
+	if unknown == nil && definite != nil && definite.mayBeRepeated() {
 		unknown = definite
 	}
 	if unknown == nil || definite == nil || o.Invalid != "" {

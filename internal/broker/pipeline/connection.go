@@ -47,8 +47,8 @@ type connection struct {
 	writeSignal chan struct{}
 	// stop ends the connection.
 	stop context.CancelFunc
-	// dividesWindow is constant after the hello.
-	dividesWindow bool
+	// dividesWindow and acceptsExtensions are constant after the hello.
+	dividesWindow, acceptsExtensions bool
 	// requestsTracker is constant after the hello. trackerSession is nil until the tracker is offered.
 	requestsTracker bool
 	trackerSession  atomic.Pointer[tracker.Session]
@@ -166,6 +166,7 @@ func (c *connection) readPackets(reader io.Reader) error {
 		return err
 	}
 	c.dividesWindow = wire.HasHelloFlag(payload, wire.HelloDividesWindow)
+	c.acceptsExtensions = wire.HasHelloFlag(payload, wire.HelloAcceptsExtensions)
 	c.requestsTracker = wire.HasHelloFlag(payload, wire.HelloRequestsTracker)
 	c.kind = classifyConnection(c.trusted, payload)
 	defer c.register()()

@@ -37,7 +37,7 @@ func (w *worker) queueReplies(p *proposal) {
 		}
 		w.output = wire.BeginReplies(w.output[:0], batch.id, protocol.CodeOK)
 		for index := range batch.requestCount {
-			w.appendReply(p, &requests[index], now)
+			w.appendReply(p, &requests[index], batch.connection.acceptsExtensions, now)
 		}
 		requests = requests[batch.requestCount:]
 		if batch.connection.queue(wire.FinishPacket(w.output, 0)) {
@@ -50,7 +50,7 @@ func (w *worker) queueReplies(p *proposal) {
 }
 
 // appendReply appends the reply to r to w.output.
-func (w *worker) appendReply(p *proposal, r *request, now time.Time) {
+func (w *worker) appendReply(p *proposal, r *request, acceptsExtensions bool, now time.Time) {
 	var result *ledger.Result
 	if r.operation != noIndex {
 		result = &p.results.Operations[r.operation]
@@ -66,7 +66,11 @@ func (w *worker) appendReply(p *proposal, r *request, now time.Time) {
 		w.encoder = codec.NewEncoder(protocol.BeginMessage(w.output, r.handler.replyType, r.id))
 		if r.failure = r.handler.encodeReply(w, p, r, result, &w.encoder); r.failure == nil {
 			w.counts.acknowledged[r.messageType]++
-			w.output = protocol.FinishMessage(w.encoder.Buffer(), start)
+			extensionStart := len(w.encoder.Buffer())
+			if acceptsExtensions && r.handler.encodeExtension != nil {
+				r.handler.encodeExtension(p, r, &w.encoder)
+			}
+			w.output = protocol.FinishExtendedMessage(w.encoder.Buffer(), start, extensionStart)
 			return
 		}
 	}

@@ -61,6 +61,8 @@ type requestHandler struct {
 	propose func(p *proposal, r *request)
 	// encodeReply encodes the body of the reply. result is nil if r added no operation.
 	encodeReply func(w *worker, p *proposal, r *request, result *ledger.Result, c *codec.Codec) *protocol.Error
+	// encodeExtension, unless it is nil, encodes the extension of the reply, after encodeReply.
+	encodeExtension func(p *proposal, r *request, c *codec.Codec)
 	// countUnpaid returns how many of the account's unpaid writes r has used, after encodeReply. If nil, it is 1.
 	countUnpaid func(p *proposal, r *request, result *ledger.Result) int
 }
@@ -93,7 +95,7 @@ var requestHandlers = [256]*requestHandler{
 	},
 	protocol.TypePurchase: {
 		name: "purchase", replyType: protocol.TypePurchased, needsTariff: true,
-		decode: decodePurchase, propose: proposePurchase, encodeReply: encodeSpent,
+		decode: decodePurchase, propose: proposeOperation, encodeReply: encodeSpent,
 	},
 	protocol.TypeRetireHandles: {
 		name: "retire_handles", replyType: protocol.TypeHandlesRetired, decode: decodeRetireHandles, encodeReply: encodeHandlesRetired,
@@ -180,8 +182,6 @@ type read struct {
 	account   payword.AccountID
 	state     op.AccountState
 	result    *ledger.Result
-	// omitsBillPeriod is that of a protocol.GetEntitlement.
-	omitsBillPeriod bool
 }
 
 func (p *proposal) addRead(r *request, operation op.Operation) {

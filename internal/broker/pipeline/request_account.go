@@ -34,11 +34,8 @@ func decodeAccountRead(p *proposal, r *request, c *codec.Codec) (demand, *protoc
 }
 
 func decodeGetEntitlement(p *proposal, r *request, c *codec.Codec) (demand, *protocol.Error) {
-	var request protocol.GetEntitlement
-	request.Transcode(c)
-	result, failure := decodeAccountRead(p, r, c)
-	p.reads[r.first].omitsBillPeriod = request.OmitsBillPeriod
-	return result, failure
+	new(protocol.GetEntitlement).Transcode(c)
+	return decodeAccountRead(p, r, c)
 }
 
 func encodeBalance(_ *worker, p *proposal, r *request, _ *ledger.Result, c *codec.Codec) *protocol.Error {
@@ -50,10 +47,8 @@ func encodeEntitlementState(w *worker, p *proposal, r *request, _ *ledger.Result
 	account := &p.reads[r.first].state
 	state := protocol.EntitlementState{
 		ExpiresAt: account.QualityExpiresAt, QualityPrice: p.tariff.QualityPrice,
-		BillAmount: account.BillAmount, BillSpent: account.BillSpent, Balance: account.Balance, Frozen: account.Frozen,
-	}
-	if !p.reads[r.first].omitsBillPeriod {
-		state.BillPeriod = account.BillPeriod
+		BillAmount: account.BillAmount, BillSpent: account.BillSpent, Balance: account.Balance,
+		BillPeriod: account.BillPeriod, Frozen: account.Frozen,
 	}
 	// A clock that may be wrong must not hide an entitlement. The origin checks the expiry again.
 	if now, isAgreed := w.pipeline.Clock.Read(); state.ExpiresAt > now.Unix() || state.ExpiresAt != 0 && !isAgreed {
@@ -84,15 +79,6 @@ func (p *proposal) lacksBillPeriod(r *request) bool {
 	}
 	purchase, lacksPeriod := p.operations[r.first].Operation.(*op.Purchase)
 	return lacksPeriod && purchase.Purpose == protocol.PurposeBill
-}
-
-func proposePurchase(p *proposal, r *request) {
-	if p.version < op.Version4 && p.lacksBillPeriod(r) {
-		// The ledger would accept it, and only the ledger knows whether it is a retry.
-		r.failure = protocol.Errorf(protocol.CodeUnavailable, "a purchase for the bill needs bill_period; one without it is answered after the upgrade")
-		return
-	}
-	proposeOperation(p, r)
 }
 
 // encodeSpent also encodes a protocol.Purchased.

@@ -18,7 +18,8 @@ var redeemDefinition = new(op.Redeem).Definition()
 
 var redeemHandler = &requestHandler{
 	name: "redeem", replyType: protocol.TypeRedeemed,
-	decode: decodeRedeem, propose: proposeRedeem, encodeReply: encodeRedeemed, countUnpaid: countUnpaidRedemptions,
+	decode: decodeRedeem, propose: proposeRedeem, countUnpaid: countUnpaidRedemptions,
+	encodeReply: encodeRedeemed, encodeExtension: encodeCreditedIndexes,
 }
 
 func decodeRedeem(p *proposal, r *request, c *codec.Codec) (demand, *protocol.Error) {
@@ -116,8 +117,9 @@ func encodeRedeemed(w *worker, p *proposal, r *request, result *ledger.Result, c
 		} else if redeemResult.Code == protocol.CodeOK {
 			credit := result.Credits[creditIndex]
 			creditIndex++
-			if redeemResult.CreditedCount = credit.TokenCount; credit.Code != protocol.CodeOK {
-				*redeemResult = protocol.RedeemResult{Code: credit.Code}
+			redeemResult.Code, redeemResult.CreditedCount, redeemResult.CreditedIndex = credit.Code, credit.TokenCount, credit.Index
+			if credit.Code != protocol.CodeOK {
+				redeemResult.ReceiptTag = payword.Tag{}
 			}
 		}
 		w.counts.redemptions[redeemResult.Code]++
@@ -128,4 +130,9 @@ func encodeRedeemed(w *worker, p *proposal, r *request, result *ledger.Result, c
 	}
 	redeemed.Transcode(c)
 	return nil
+}
+
+func encodeCreditedIndexes(p *proposal, r *request, c *codec.Codec) {
+	redeemed := protocol.Redeemed{Results: p.redeemResults[r.first : r.first+r.count]}
+	redeemed.TranscodeExtension(c)
 }

@@ -22,8 +22,6 @@ type call struct {
 	// done is closed when pendingCount reaches 0.
 	done       chan struct{}
 	adminToken string
-	// lateReply is nil, or is set before done is closed. See Router.CallWithLateReply.
-	lateReply chan protocol.RawMessage
 }
 
 func newCall(requestCount int) *call {
@@ -42,8 +40,13 @@ func (c *call) setReply(index uint64, reply protocol.RawMessage) {
 // Call sends one request without waiting for Flush, and decodes the answer into
 // reply. If ctx ends first, the outcome is unknown.
 func (r *Router) Call(ctx context.Context, shard uint16, account payword.AccountID, request, reply protocol.Message) *protocol.Error {
-	failure, _ := r.CallWithLateReply(ctx, shard, account, request, reply)
-	return failure
+	c := r.startCall(ctx, []Request{{shard, account, request}})
+	select {
+	case <-c.done:
+		return c.replies[0].Decode(reply)
+	case <-ctx.Done():
+		return protocol.Errorf(protocol.CodeUnknown, "request to shard %d was abandoned: %v", shard, context.Cause(ctx))
+	}
 }
 
 // CallAll sends requests without waiting for Flush, and returns one reply for

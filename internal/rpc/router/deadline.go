@@ -73,11 +73,7 @@ func (r *Router) sweep(now time.Time) bool {
 				l.recordReplyLocked(b, now)
 				return true
 			}
-			isSuperseded := unresponsive && !b.isHandedOver && r.findLeaderLocked(b.shard) != nil
-			if isSuperseded {
-				l.expectLateRepliesLocked(b)
-			}
-			return isSuperseded
+			return unresponsive && !b.isHandedOver && r.findLeaderLocked(b.shard) != nil
 		})
 	}
 	for _, l := range r.links {

@@ -40,10 +40,8 @@ type link struct {
 	// A later claim, by any broker, has a higher value.
 	claims   []uint64
 	inFlight map[uint32]*batch
-	// lateBatches have ended as unknown before their deadline, and the broker has not answered them.
-	lateBatches map[uint32]lateRecipients
-	limit       inFlightLimit
-	pings       pingHistory
+	limit    inFlightLimit
+	pings    pingHistory
 	// inFlightBytes and heldShards are scratch space for sendHeldLocked.
 	inFlightBytes [flightClassCount]int
 	heldShards    []*shardState
@@ -76,7 +74,6 @@ func (r *Router) startLink(address string) *link {
 	l := &link{
 		router: r, address: address, cancel: cancel, writeSignal: make(chan struct{}, 1),
 		claims: make([]uint64, r.options.ShardCount), inFlight: make(map[uint32]*batch), limit: inFlightLimit{maxBytes: idleLimitBytes},
-		lateBatches: make(map[uint32]lateRecipients),
 	}
 	r.goroutines.Go(func() { l.maintainConnection(ctx) })
 	return l
@@ -119,7 +116,7 @@ func (l *link) serveConnection(ctx context.Context) error {
 
 	r.mutex.Lock()
 	l.disconnect, l.pings = disconnect, pingHistory{}
-	flags := r.options.HelloFlags
+	flags := r.options.HelloFlags | wire.HelloAcceptsExtensions
 	if r.options.Trackers != nil {
 		flags |= wire.HelloRequestsTracker
 	}
@@ -140,10 +137,6 @@ func (l *link) serveConnection(ctx context.Context) error {
 	clear(l.claims)
 	l.metadata = nil
 	l.suspected, l.superseded = false, false
-	for _, recipients := range l.lateBatches {
-		recipients.deliverReplies(nil)
-	}
-	clear(l.lateBatches)
 	unanswered := l.removeInFlightLocked(nil, func(*batch) bool { return true })
 	r.mutex.Unlock()
 	r.failBatches(unanswered, protocol.CodeUnknown)
@@ -323,10 +316,6 @@ func (l *link) handleReplies(payload []byte) error {
 	l.silentSince = time.Now()
 	b := l.inFlight[batchID]
 	delete(l.inFlight, batchID)
-	if recipients := l.lateBatches[batchID]; recipients != nil {
-		delete(l.lateBatches, batchID)
-		recipients.deliverReplies(replies)
-	}
 	if b != nil && code == protocol.CodeNotLeader {
 		r.shards[b.shard].held = append(r.shards[b.shard].held, b)
 		if leader := r.findLeaderLocked(b.shard); leader != nil && leader != l {

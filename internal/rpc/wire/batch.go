@@ -69,6 +69,10 @@ const PingWithdrawn = "\x01"
 // HelloRequestsTracker is the flag with which a gateway asks for a broker's tracker.
 const HelloRequestsTracker = 1
 
+// HelloAcceptsExtensions is the flag with which a router permits replies that have an extension. A router of
+// release 0.5.0 lacks it, and sets bit 2 for another purpose.
+const HelloAcceptsExtensions = 1 << 3
+
 // Routers of release 0.5.0 set the hello flag 1 << 2, which brokers ignore. It must stay unused.
 
 // Sizes and limits of the batch protocol.
