@@ -24,8 +24,8 @@ func newSettingsCommand() *cobra.Command {
 		Use:     "settings",
 		GroupID: groupCluster,
 		Short:   "Show or change prices, windows, the rollout and the gateway directory",
-		Long: "Show or change the replicated settings. A change reaches every broker and gateway within about a\n" +
-			"second. Open chains keep their price, fee and windows. Amounts are in micro-credits.\n\n" +
+		Long: "Show or change the replicated settings. A change of prices or windows succeeds once every shard has it.\n" +
+			"Open chains keep their price, fee and windows. Amounts are in micro-credits.\n\n" +
 			"With the admin key, --rollout also lowers the rollout while the ledger is down.",
 		Example: "  chunkpay settings\n  chunkpay settings --price 120 --fee 12\n  chunkpay settings --rollout 25",
 		Args:    cobra.NoArgs,
@@ -118,6 +118,9 @@ func printSettings(output io.Writer, settings *admin.Settings) {
 	spendWindow, redemptionWindow, epochLength := settings.GetDurations()
 	fmt.Fprintf(output, "windows        spend %v, redemption %v, epoch %v\n", spendWindow, redemptionWindow, epochLength)
 	fmt.Fprintf(output, "signing key    %d of %v\ngateways       %s\n", settings.KeyID, keyIDs, strings.Join(settings.Gateways, " "))
+	if settings.IsPending {
+		fmt.Fprintln(output, "pending        a shard may still use earlier prices, windows or an earlier signing key")
+	}
 }
 
 func newRotateKeyCommand() *cobra.Command {

@@ -42,6 +42,7 @@ paths:
     put:
       operationId: replaceSettings
       summary: Replace the settings, if revision is the current one
+      description: A change of the prices, the windows or key_id succeeds only once every shard has committed it. Any other change needs only shard 0.
       x-roles: [operator]
       parameters: [{$ref: '#/components/parameters/CallID'}]
       requestBody:
@@ -779,6 +780,7 @@ components:
         rollout_percent: {type: integer, format: int64}
         rollout_limit: {type: integer, format: int64, description: Present while a signed order holds the rollout below rollout_percent. A change ignores it.}
         rollout_set_at_ms: {type: integer, format: int64, description: 'Signed rollout orders up to this Unix time are lifted. It never falls, is at most 100 years ahead, and a change of rollout_percent raises it.'}
+        pending: {type: boolean, description: 'Present while a shard may still use earlier prices, windows or an earlier signing key. A change ignores it.'}
         gateways: {type: array, items: {type: string}}
         brokers: {type: array, items: {$ref: '#/components/schemas/BrokerAddress'}}
         spend_window_s: {type: integer, format: int64, description: 'At least 300. If omitted, it stays unchanged, like the next two.'}

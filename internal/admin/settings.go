@@ -37,6 +37,8 @@ type Settings struct {
 	RolloutSetAtMillis int64 `json:"rollout_set_at_ms,omitempty"`
 	// RolloutLimit is set while a signed order holds the rollout below RolloutPercent. It is not stored.
 	RolloutLimit *uint8 `json:"rollout_limit,omitempty"`
+	// IsPending is true while a shard may still use earlier prices, windows or an earlier signing key. It is not stored.
+	IsPending bool `json:"pending,omitempty"`
 	// Gateways holds the host:port of each gateway that viewers may choose.
 	Gateways []string `json:"gateways"`
 	// Brokers tells running services where brokers are that their

@@ -16,7 +16,6 @@ import (
 	"hash/fnv"
 	"log/slog"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -214,9 +213,7 @@ func newBroker(options Options) (*broker, error) {
 		return nil, err
 	}
 	if b.settings, err = settings.NewStore(settings.Options{
-		Cluster: cluster, BrokerID: b.id, Logger: b.logger, Clock: b.clock, Shard: b.shards[settings.ShardID], OnChange: func() { b.pipeline.BroadcastMetadata() },
-		ReadCopies: func(ctx context.Context) []settings.Copy { return b.control.ReadSettingsCopies(ctx) },
-		IsLeader:   func() bool { return slices.ContainsFunc(b.shards, (*shardstate.Shard).IsServing) },
+		Cluster: cluster, BrokerID: b.id, Logger: b.logger, Clock: b.clock, Shards: b.shards, OnChange: func() { b.pipeline.BroadcastMetadata() },
 	}); err != nil {
 		return nil, err
 	}

@@ -29,8 +29,17 @@ func (s *Shard) setMetadata(change *op.SetMetadata, result *Result) protocol.Cod
 // getMetadata returns a stamp that orders records: the shard's generation above
 // 32 bits of version. The version alone can fall when a new generation starts.
 func (s *Shard) getMetadata(read *op.GetMetadata, result *Result) protocol.Code {
-	if result.Number = uint64(s.generation)<<32 | s.metadataVersion; result.Number != read.KnownStamp {
+	if result.Number = s.computeMetadataStamp(); result.Number != read.KnownStamp {
 		result.Record = s.metadata
 	}
 	return protocol.CodeOK
+}
+
+func (s *Shard) computeMetadataStamp() uint64 { return uint64(s.generation)<<32 | s.metadataVersion }
+
+// GetMetadata returns the result of an op.GetMetadata without an allocation. Callers do not modify record.
+func (s *Shard) GetMetadata() (stamp uint64, record []byte) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.computeMetadataStamp(), s.metadata
 }

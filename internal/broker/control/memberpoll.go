@@ -2,12 +2,12 @@ package control
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/broker/settings"
 	"github.com/novellastream/chunkpay/internal/broker/settlement"
+	"github.com/novellastream/chunkpay/internal/broker/shardstate"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/replica"
 	"github.com/novellastream/chunkpay/internal/rpc/pacing"
@@ -25,11 +25,11 @@ const (
 type memberState struct {
 	Time          time.Time
 	LatestVersion uint16
-	// SupportedVersion is the result of GetSupportedVersion. Release 0.4.0 omits it.
+	// SupportedVersion is the result of GetSupportedVersion.
 	SupportedVersion uint16
 	// ErasureCounts is indexed by shard.
 	ErasureCounts []uint64
-	// HasGateway is the result of Options.HasGateway. Release 0.4.0 omits it.
+	// HasGateway is the result of Options.HasGateway.
 	HasGateway bool
 }
 
@@ -39,22 +39,6 @@ var getMemberStateMethod = defineControlMethod("Greet", func(_ context.Context, 
 		HasGateway: c.HasGateway(time.Now()),
 	}
 })
-
-var getSettingsCopyMethod = defineControlMethod("GetSettingsCopy", func(_ context.Context, c *Service, _ struct{}) settings.Copy {
-	return c.Settings.GetCopy()
-})
-
-// ReadSettingsCopies is settings.Options.ReadCopies.
-func (c *Service) ReadSettingsCopies(ctx context.Context) (copies []settings.Copy) {
-	ctx, cancel := context.WithTimeout(ctx, memberPollTimeout)
-	defer cancel()
-	for _, answer := range getSettingsCopyMethod.callEach(ctx, c, c.listOtherMembers(), struct{}{}) {
-		if answer.err == nil {
-			copies = append(copies, answer.result)
-		}
-	}
-	return copies
-}
 
 // followMembers keeps the clock agreed, and upgrades the ledger once every member supports that.
 func (c *Service) followMembers(ctx context.Context) {
@@ -70,7 +54,7 @@ func (c *Service) followMembers(ctx context.Context) {
 		isUnconfirmed := !isAgreed && time.Since(confirmedAt) > maxUnconfirmedDuration
 		if c.isClockUnconfirmed.Store(isUnconfirmed); isUnconfirmed {
 			c.Node.MarkDegraded("no other broker confirms the clock")
-		} else if isAgreed || !c.Settings.IsLeader() {
+		} else if isAgreed || !slices.ContainsFunc(c.Shards, (*shardstate.Shard).IsServing) {
 			confirmedAt = time.Now()
 		}
 	}
@@ -162,20 +146,4 @@ func (c *Service) recordClockOffsets(offsets []time.Duration, minCount, memberCo
 	if offset != 0 {
 		c.Logger.Error("the local clock is wrong, so the time of the other brokers is used", "offset", offset)
 	}
-}
-
-// finishUpgrade learns the members' versions, and returns an error until the settings are current and have windows.
-func (c *Service) finishUpgrade(ctx context.Context) error {
-	if !c.hasConverged() {
-		c.pollMembers(ctx)
-	}
-	if !c.Settings.IsCurrent() && !c.Settings.Refresh(ctx) {
-		return errors.New("the current settings have not been read yet")
-	}
-	if !c.Settings.GetActive().HasWindows {
-		if c.Settings.Refresh(ctx); !c.Settings.GetActive().HasWindows {
-			return errors.New("the settings have no windows yet; the leader of shard 0 stores them once the brokers' clocks agree")
-		}
-	}
-	return nil
 }

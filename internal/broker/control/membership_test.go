@@ -33,7 +33,7 @@ func (m *metadataRecord) Call(_ context.Context, _ uint16, _ payword.AccountID, 
 func TestDelayedAttemptOfAnAdditionIsNotRefused(t *testing.T) {
 	cluster := authoritytest.CreateCluster(t)
 	c := &Service{Options: Options{Cluster: cluster, Settings: testutil.Must(settings.NewStore(settings.Options{
-		Cluster: cluster, Logger: slog.New(slog.DiscardHandler), Clock: clusterclock.New(nil), Shard: shardstate.New(0, 1),
+		Cluster: cluster, Logger: slog.New(slog.DiscardHandler), Clock: clusterclock.New(nil), Shards: []*shardstate.Shard{shardstate.New(0, 1)},
 		Router: new(metadataRecord), OnChange: func() {},
 	}))}}
 	readSettings := func() *admin.Settings {

@@ -18,14 +18,14 @@ func (c *Service) GetSettings(ctx context.Context) (*admin.Settings, *protocol.E
 	if failure != nil {
 		return nil, failure
 	}
-	settings := current.Settings
-	settings.RolloutLimit = c.findRolloutLimit(&settings)
-	return &settings, nil
+	settings := current.CloneSettings()
+	settings.RolloutLimit = c.findRolloutLimit(settings)
+	return settings, nil
 }
 
 // ReplaceSettings implements adminserver.Backend.
 func (c *Service) ReplaceSettings(ctx context.Context, next admin.SettingsRequest) (*admin.Settings, *protocol.Error) {
-	next.RolloutLimit = nil
+	next.RolloutLimit, next.IsPending = nil, false
 	stored, failure := c.Settings.Replace(ctx, next, c.gateways.getOrder, c.checkSettingsChange)
 	if stored != nil {
 		stored.RolloutLimit = c.findRolloutLimit(stored)
@@ -52,7 +52,7 @@ func (c *Service) checkSettingsChange(ctx context.Context, current, next *admin.
 	return c.checkKeyChange(ctx, current, next)
 }
 
-// checkShardsReachable fails if brokers that this one does not reach could serve a shard, which would then keep the old settings.
+// checkShardsReachable refuses a change that could not be acknowledged, before it takes effect on some of the shards.
 func (c *Service) checkShardsReachable(ctx context.Context) *protocol.Error {
 	answers := c.describeBrokers(ctx)
 	for shard := range c.Cluster.ShardCount {

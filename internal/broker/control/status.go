@@ -3,7 +3,6 @@ package control
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -62,11 +61,11 @@ func (c *Service) CheckReadiness() error {
 	if served := c.Router.CountServedShards(); served < len(c.Shards) {
 		return fmt.Errorf("%d of %d shards have a reachable leader", served, len(c.Shards))
 	}
-	// Without the settings or their signing key, the broker's shards open no chain.
-	if _, failure := c.Settings.GetTariff(); failure != nil {
-		return errors.New(failure.Message)
+	// The ledger is upgraded sooner if the last broker of a rolling restart does not wait for its next poll.
+	if !c.hasConverged() {
+		c.pollMembers(context.Background())
 	}
-	return c.finishUpgrade(context.Background())
+	return c.Settings.CheckReadiness()
 }
 
 // checkReplicas returns an error while a replica of the broker waits, or is yet to be assigned.

@@ -33,8 +33,9 @@ func newOfflinePipeline(cluster *config.Cluster) *Pipeline {
 	clock, shard := clusterclock.New(nil), shardstate.New(0, 1)
 	clock.RecordOffsets(nil, 1, 1)
 	shard.SetServing(true)
-	store := testutil.Must(settings.NewStore(settings.Options{Cluster: cluster, Logger: slog.New(slog.DiscardHandler), Clock: clock, Shard: shard, OnChange: func() {}}))
-	return New(Options{Cluster: cluster, Clock: clock, Settings: store, GetSupportedVersion: func() uint16 { return op.MinSupportedVersion }}, []*shardstate.Shard{shard})
+	shards := []*shardstate.Shard{shard}
+	store := testutil.Must(settings.NewStore(settings.Options{Cluster: cluster, Logger: slog.New(slog.DiscardHandler), Clock: clock, Shards: shards, OnChange: func() {}}))
+	return New(Options{Cluster: cluster, Clock: clock, Settings: store, GetSupportedVersion: func() uint16 { return op.MinSupportedVersion }}, shards)
 }
 
 func encodeRequests(messages ...protocol.Message) (requests []byte) {

@@ -91,7 +91,7 @@ func (p *proposal) buildEntry() {
 	if p.version = p.selectVersion(); p.version > state.Version() {
 		p.batch.Append(&op.Upgrade{Version: p.version})
 	}
-	if policy := owner.Settings.SelectPolicy(state); policy != state.Policy() {
+	if policy := owner.Settings.SelectPolicy(p.shard.Shard); policy != state.Policy() {
 		p.batch.SetPolicy(policy)
 	}
 	p.maintenance.AppendOperations(p.batch)
@@ -113,7 +113,7 @@ func (p *proposal) buildEntry() {
 		p.batch.Append(&op.ExpirePromo{})
 	}
 	var tariffFailure *protocol.Error
-	p.tariff, tariffFailure = owner.Settings.GetTariff()
+	p.tariff, tariffFailure = owner.Settings.GetTariff(p.shard.Shard)
 	for index := range p.requests {
 		r := &p.requests[index]
 		r.operation = noIndex

@@ -7,29 +7,35 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
 // maintainRecord stores the changes of the record that need no operator. Only the leader of the settings shard does so.
-func (s *Store) maintainRecord(ctx context.Context) {
-	current := s.active.Load()
+func (s *Store) maintainRecord(ctx context.Context, current *Active) {
 	now, isAgreed := s.Clock.Read()
-	if current == nil || !isAgreed || !s.Shard.IsServing() {
+	if !isAgreed || !s.Shards[ShardID].IsServing() {
 		return
 	}
 	next := current.storedSettings
+	// The first entry of a new cluster sets the latest version.
+	if status := s.Shards[ShardID].Ledger.Status(); status.Version >= op.Version5 || status.EntryCount == 0 {
+		next.HasCopies = true
+	}
 	s.maintainWindows(&next, current.HasWindows, now)
 	s.adoptInstalledKey(&next)
 	s.recordSealDeadlines(ctx, &next, current.activatedAt)
 	next.adoptOrder(s.GetOrder())
+	if next.PendingRevision != 0 && next.Revision == current.Revision && s.isInAllShards(ctx, current) {
+		next.PendingRevision = 0
+	}
 	record := encodeSettings(&next)
 	if current.HasWindows && bytes.Equal(record, encodeSettings(&current.storedSettings)) {
 		return
 	}
-	s.windowsRecord.Store(&record)
-	defer s.windowsRecord.Store(nil)
-	_ = s.storeSettings(ctx, current, &next) // The next poll repeats it.
+	s.ownRecord.Store(&record)
+	_, _ = s.storeSettings(ctx, current, &next) // The next call repeats it.
 }
 
 // adoptOrder stores order, without its token, unless a setting or another order has followed it.
@@ -47,14 +53,23 @@ func (s *storedSettings) computeRollout() uint8 {
 	return s.RolloutPercent
 }
 
-// AdaptToRestore returns the record with which a restored cluster starts. The archived one
+// AdaptToRestore returns the metadata record with which a restored shard starts. The archived one
 // may be from before brokers were added or removed, or the signing key was replaced.
 func AdaptToRestore(record []byte, cluster *config.Cluster) ([]byte, error) {
+	if stamp, source, isCopy := decodeCopy(record); isCopy {
+		adapted, err := adaptSourceToRestore(source, cluster)
+		return encodeCopy(stamp, adapted), err
+	}
+	return adaptSourceToRestore(record, cluster)
+}
+
+func adaptSourceToRestore(record []byte, cluster *config.Cluster) ([]byte, error) {
 	var stored storedSettings
 	if err := stored.decode(record); err != nil || stored.Revision == 0 {
 		return record, err
 	}
 	stored.Brokers, stored.AwaitsKeyCheck = listBrokerAddresses(cluster), true
+	stored.markPending() // The shards may have ended at different revisions.
 	return encodeSettings(&stored), nil
 }
 
@@ -80,6 +95,7 @@ func (s *Store) adoptInstalledKey(next *storedSettings) {
 		published := slices.DeleteFunc(slices.Clone(next.PublicKeys), func(key protocol.PublicKey) bool { return key.ID == later[0].ID || s.Keys.FindKey(key.ID) == nil })
 		next.KeyID, next.PublicKeys, next.Revision = later[0].ID, append(published, later[0]), next.Revision+1
 		next.SealDeadlines = next.retainSealDeadlines(&next.Settings)
+		next.markPending()
 	}
 	next.AwaitsKeyCheck = false
 }

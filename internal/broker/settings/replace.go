@@ -16,6 +16,26 @@ type KeyCheck func(ctx context.Context, current, next *admin.Settings) *protocol
 
 // Replace stores request as the revision after request.Revision. A new RolloutPercent supersedes the order that getOrder returns.
 func (s *Store) Replace(ctx context.Context, request admin.SettingsRequest, getOrder func() auth.RolloutOrder, checkKeys KeyCheck) (*admin.Settings, *protocol.Error) {
+	stored, failure := s.storeChange(ctx, request, getOrder, checkKeys)
+	if failure != nil {
+		return nil, failure
+	}
+	if stored.PendingRevision <= request.Revision {
+		return stored.CloneSettings(), nil
+	}
+	copied, failure := s.copyToAllShards(ctx)
+	if failure != nil {
+		return nil, protocol.Errorf(protocol.CodeUnknown,
+			"revision %d is stored, and each shard uses it once it reaches shard %d, but not all have confirmed it: %s", stored.Revision, ShardID, failure.Message)
+	}
+	completed := copied.storedSettings
+	completed.PendingRevision = 0
+	_, _ = s.storeSettings(ctx, copied, &completed) // After a failure, maintainRecord does the same.
+	return &completed.Settings, nil
+}
+
+// storeChange returns the settings of ShardID once they include the change.
+func (s *Store) storeChange(ctx context.Context, request admin.SettingsRequest, getOrder func() auth.RolloutOrder, checkKeys KeyCheck) (*Active, *protocol.Error) {
 	settings := request.Settings
 	settings.Revision++
 	for {
@@ -24,7 +44,7 @@ func (s *Store) Replace(ctx context.Context, request admin.SettingsRequest, getO
 			return nil, failure
 		}
 		if slices.Contains(current.ChangeIDs, request.ChangeID) {
-			return new(current.Settings), nil // An earlier attempt has made this change, and others may have followed it.
+			return current, nil // An earlier attempt has made this change, and others may have followed it.
 		}
 		if slices.Contains(current.RefusedChangeIDs, request.ChangeID) {
 			return nil, protocol.Errorf(protocol.CodeConflict, "another attempt of this call was refused; a new call needs a new %s", admin.HeaderCallID)
@@ -32,7 +52,7 @@ func (s *Store) Replace(ctx context.Context, request admin.SettingsRequest, getO
 		settings.Windows = settings.FillFrom(current.Windows)
 		settings.RolloutSetAtMillis = max(settings.RolloutSetAtMillis, current.RolloutSetAtMillis)
 		if bytes.Equal(encodeSettings(current.Settings), encodeSettings(settings)) {
-			return &settings, nil // An earlier attempt has made this change.
+			return current, nil // An earlier attempt has made this change.
 		}
 		next, failure := s.buildNextSettings(current, &settings, getOrder())
 		if failure == nil {
@@ -50,7 +70,7 @@ func (s *Store) Replace(ctx context.Context, request admin.SettingsRequest, getO
 		if failure == nil {
 			next.ChangeIDs, next.RefusedChangeIDs = appendChangeID(current.ChangeIDs, request.ChangeID), current.RefusedChangeIDs
 		} else if failure.Reason.Retryable() || request.ChangeID == "" || request.Revision < current.Revision {
-			return &settings, failure
+			return nil, failure
 		} else {
 			// A concurrent attempt could find the request valid, before the caller has stored this refusal.
 			next = new(storedSettings)
@@ -58,8 +78,8 @@ func (s *Store) Replace(ctx context.Context, request admin.SettingsRequest, getO
 			next.RefusedChangeIDs = appendChangeID(next.RefusedChangeIDs, request.ChangeID)
 		}
 		// A conflict here may be with another attempt, or with maintainRecord.
-		if storeFailure := s.storeSettings(ctx, current, next); storeFailure == nil || storeFailure.Reason != protocol.CodeConflict {
-			return &settings, cmp.Or(storeFailure, failure)
+		if stored, storeFailure := s.storeSettings(ctx, current, next); storeFailure == nil || storeFailure.Reason != protocol.CodeConflict {
+			return stored, cmp.Or(storeFailure, failure)
 		}
 	}
 }
@@ -101,5 +121,28 @@ func (s *Store) buildNextSettings(current *Active, settings *admin.Settings, ord
 		next.Windows, next.Transition = current.Windows, current.Transition
 		next.changeWindows(settings.Windows, now)
 	}
+	next.HasCopies, next.PendingRevision = current.HasCopies, current.PendingRevision
+	if needsAllShards(current, settings) {
+		next.markPending()
+	}
 	return next, nil
+}
+
+// needsAllShards reports whether the change from current to next is acknowledged only once every shard has it.
+// The rollout, the addresses and the published keys must stay changeable while a shard is down, and no shard uses them.
+func needsAllShards(current *Active, next *admin.Settings) bool {
+	if buildTariff(next) != buildTariff(&current.Settings) || next.Windows != current.Windows {
+		return true
+	}
+	// An operator who repeats an interrupted command sends the settings that are already stored.
+	repeated := current.Settings
+	repeated.Revision = next.Revision
+	return current.PendingRevision != 0 && bytes.Equal(encodeSettings(repeated), encodeSettings(next))
+}
+
+// markPending makes the acknowledgement of s.Revision wait for every shard.
+func (s *storedSettings) markPending() {
+	if s.HasCopies {
+		s.PendingRevision = s.Revision
+	}
 }

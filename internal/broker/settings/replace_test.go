@@ -34,7 +34,7 @@ func (f *fakeSettingsShard) Call(_ context.Context, _ uint16, _ payword.AccountI
 // openFakeStore also returns a function that replaces the settings at revision.
 func openFakeStore(t *testing.T, shard *fakeSettingsShard) (*Store, func(changeID string, revision uint64) protocol.Code) {
 	store := testutil.Must(NewStore(Options{
-		Cluster: createSingleBrokerCluster(t), Logger: slog.New(slog.DiscardHandler), Clock: clusterclock.New(nil), Shard: shardstate.New(0, 1),
+		Cluster: createCluster(t, 1), Logger: slog.New(slog.DiscardHandler), Clock: clusterclock.New(nil), Shards: []*shardstate.Shard{shardstate.New(0, 1)},
 		Router: shard, OnChange: func() {},
 	}))
 	return store, func(changeID string, revision uint64) protocol.Code {

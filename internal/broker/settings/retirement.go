@@ -11,8 +11,8 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// propagationTime is the time after a change in which a broker may still sign with the previous key.
-const propagationTime = 3 * pollInterval
+// propagationTime covers the entries that were built with the previous key before their shard had the change.
+const propagationTime = 3 * refreshInterval
 
 // computeSealTimes returns the SealTimes of the record that replaces s at now. Every change
 // advances the signing key's time, because a chain keeps the windows with which it was opened.
@@ -54,17 +54,17 @@ func (s *storedSettings) retainSealDeadlines(next *admin.Settings) map[uint16][]
 	return deadlines
 }
 
-// recordSealDeadlines adds the missing ones to next, whose signing key is unchanged since activatedAt.
+// recordSealDeadlines adds the missing ones to next, whose signing key and PendingRevision are unchanged since activatedAt.
 func (s *Store) recordSealDeadlines(ctx context.Context, next *storedSettings, activatedAt time.Time) {
 	keys := slices.DeleteFunc(slices.Clone(next.PublicKeys), func(key protocol.PublicKey) bool {
 		return next.SealDeadlines[key.ID] != nil || !next.needsSealDeadline(key)
 	})
-	if len(keys) == 0 || time.Since(activatedAt) < propagationTime {
+	if len(keys) == 0 || next.PendingRevision != 0 || time.Since(activatedAt) < propagationTime {
 		return
 	}
 	sealRanges, failure := s.ReadSealRange(ctx)
 	if failure != nil {
-		return // The next poll repeats it.
+		return // The next call repeats it.
 	}
 	deadlines := map[uint16][]int64{}
 	maps.Copy(deadlines, next.SealDeadlines)

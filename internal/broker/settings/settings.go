@@ -1,22 +1,20 @@
-// Package settings keeps a broker current with the prices, windows, keys and addresses that are
-// stored in the ledger, and changes them.
+// Package settings stores and changes the prices, windows, keys and addresses of the cluster.
+//
+// The metadata record of shard 0 orders all changes. Every other shard logs a copy of it, and a
+// leader takes prices, windows and the signing key from its own shard's copy. See copies.go.
 package settings
 
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/admin"
-	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/broker/shardstate"
 	"github.com/novellastream/chunkpay/internal/config"
@@ -25,7 +23,6 @@ import (
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/rpc/clusterclock"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
-	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -33,51 +30,11 @@ import (
 const (
 	// ShardID stores the settings as its metadata record.
 	ShardID = 0
-	// recordFormat is the first byte of the record. JSON follows it.
-	recordFormat = 1
-	// maxChangeIDCount limits storedSettings.ChangeIDs.
-	maxChangeIDCount = 64
 
-	pollInterval  = time.Second
-	RetryInterval = 20 * time.Millisecond
+	refreshInterval = time.Second
+	// startupInterval replaces refreshInterval until the broker has read settings with windows.
+	startupInterval = 50 * time.Millisecond
 )
-
-// storedSettings is the metadata record. At revision 0, only its windows count,
-// and the other settings follow the configuration file.
-type storedSettings struct {
-	admin.Settings
-	Transition windowTransition `json:"window_transition,omitzero"`
-	// SealTimes has, by key ID, the time by which the key's chains are sealed if the ledger has no outage.
-	SealTimes map[uint16]time.Time `json:"seal_times,omitempty"`
-	// SealDeadlines has, by the ID of a key that no longer signs, the ledger.SealRange.Latest of each shard from after its last chain.
-	// The serving times of different shards are not comparable. They are rounded up to seconds, so that the record fits op.MaxPayloadSize.
-	SealDeadlines map[uint16][]int64 `json:"seal_deadlines,omitempty"`
-	// Order is the latest signed order, without its token. It thus outlasts the admin key that signed it.
-	Order auth.RolloutOrder `json:"rollout_order,omitzero"`
-	// AwaitsKeyCheck is true from a restore, which has no keys, until the signing key is known to be installed.
-	AwaitsKeyCheck bool `json:"awaits_key_check,omitempty"`
-	// ChangeIDs has the admin.SettingsRequest.ChangeID of the latest changes, oldest first.
-	ChangeIDs []string `json:"change_ids,omitempty"`
-	// RefusedChangeIDs has those of the latest refused changes that could have become valid, oldest first.
-	RefusedChangeIDs []string `json:"refused_change_ids,omitempty"`
-	// RemovedBrokerIDs has the latest IDs that have left Brokers, oldest first.
-	RemovedBrokerIDs []uint16 `json:"removed_broker_ids,omitempty"`
-	// HasAllRemovals is false if a release before 0.5.0 has written the record, and nobody has reported its removals.
-	HasAllRemovals bool `json:"has_all_removals,omitempty"`
-}
-
-// Active is an immutable version of the settings.
-type Active struct {
-	storedSettings
-	// HasWindows is false until maintainRecord has first stored them.
-	HasWindows bool
-	policy     ledger.Policy
-	// Stamp is the Number of an op.GetMetadata.
-	Stamp          uint64
-	MetadataPacket []byte
-	activatedAt    time.Time
-	record         []byte
-}
 
 // Options holds the dependencies of a Store.
 type Options struct {
@@ -85,16 +42,12 @@ type Options struct {
 	BrokerID uint16
 	Logger   *slog.Logger
 	Clock    *clusterclock.Clock
-	// Shard is the local copy of ShardID.
-	Shard *shardstate.Shard
+	// Shards has the local state of each shard, by ID.
+	Shards []*shardstate.Shard
 	// Router may be set later, but before the first call that takes a context.
 	Router interface {
 		Call(ctx context.Context, shard uint16, account payword.AccountID, request, reply protocol.Message) *protocol.Error
 	}
-	// ReadCopies returns the result of GetCopy on each other broker that answers. It may be set as late as Router.
-	ReadCopies func(context.Context) []Copy
-	// IsLeader reports whether the broker serves any shard.
-	IsLeader func() bool
 	// OnChange is called after each change of the result of GetActive.
 	OnChange func()
 	// GetOrder returns the latest signed order that this broker has verified. It and ReadSealRange may be set like Router.
@@ -108,14 +61,14 @@ type Store struct {
 	Options
 	Keys *Keyring
 
-	// mutex orders the changes of active.
-	mutex  sync.Mutex
-	active atomic.Pointer[Active]
-	// windowsRecord is the record that maintainRecord is storing, or nil.
-	windowsRecord atomic.Pointer[[]byte]
-	// confirmedAt is the start of the last linearizable read. checkedAt is that, or the start of
-	// a later search for newer settings. Both are nil before the first.
-	confirmedAt, checkedAt atomic.Pointer[time.Time]
+	// mutex orders the changes of source and active.
+	mutex sync.Mutex
+	// source is the newest result of Read, and active that of GetActive.
+	source, active atomic.Pointer[Active]
+	// localRecords caches the decoded record of each of Shards.
+	localRecords []atomic.Pointer[localRecord]
+	// ownRecord is the record that Run is storing, or nil.
+	ownRecord atomic.Pointer[[]byte]
 }
 
 // NewStore loads the ledger keys, and checks the settings in the configuration file.
@@ -124,56 +77,54 @@ func NewStore(options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{Options: options, Keys: keys}
+	s := &Store{Options: options, Keys: keys, localRecords: make([]atomic.Pointer[localRecord], len(options.Shards))}
 	if err := s.checkSettings(s.buildDefaultSettings()); err != nil {
 		return nil, fmt.Errorf("%s: %w", config.FileName, err)
 	}
 	return s, nil
 }
 
-// GetActive returns nil until ShardID has been read.
+// GetActive returns the newest settings that the broker has read or replicated, or nil. They may be
+// outdated, so they serve for addresses and for what gateways are told, but never for a log entry.
 func (s *Store) GetActive() *Active { return s.active.Load() }
 
 // IsOwnRecord reports whether the broker is storing record by itself, without an operator.
 func (s *Store) IsOwnRecord(record []byte) bool {
-	own := s.windowsRecord.Load()
+	own := s.ownRecord.Load()
 	return own != nil && bytes.Equal(*own, record)
 }
 
-// buildDefaultSettings returns revision 0, which follows the configuration file.
-func (s *Store) buildDefaultSettings() *admin.Settings {
-	payments, publicKeys := s.Cluster.Payments, s.Keys.ListPublicKeys()
-	settings := &admin.Settings{
-		Price: payments.Price, Fee: payments.Fee, QualityPrice: uint32(min(payments.QualityPricePerHour, math.MaxUint32)),
-		RolloutPercent: 100, Windows: s.readFileWindows(), Gateways: s.Cluster.ListPublicAddresses(), Brokers: listBrokerAddresses(s.Cluster),
-	}
-	if len(publicKeys) > 0 {
-		settings.KeyID, settings.PublicKeys = publicKeys[0].ID, publicKeys[:1]
-	}
-	return settings
-}
-
-func buildTariff(settings *admin.Settings) ledger.Tariff {
-	return ledger.Tariff{Price: settings.Price, Fee: settings.Fee, QualityPrice: settings.QualityPrice, KeyID: settings.KeyID}
-}
-
-func (s *Store) checkSettings(settings *admin.Settings) error {
-	tariff, payments := buildTariff(settings), s.Cluster.Payments
-	payments.SpendWindow, payments.RedemptionWindow, payments.EpochLength = settings.GetDurations()
-	return errors.Join(settings.Validate(), tariff.Validate(), payments.ValidateWindows())
-}
-
-// GetTariff returns the tariff for a new entry. With a failure, the entry must
+// GetTariff returns the tariff for a new entry of shard. With a failure, the entry must
 // hold no open and no spend.
-func (s *Store) GetTariff() (ledger.Tariff, *protocol.Error) {
-	settings := s.active.Load()
-	switch {
-	case settings == nil || !s.IsCurrent():
-		return ledger.DefaultTariff(), protocol.Errorf(protocol.CodeUnavailable, "broker %d has not read the current settings from shard %d yet", s.BrokerID, ShardID)
-	case s.Keys.FindKey(settings.KeyID) == nil:
-		return ledger.DefaultTariff(), protocol.Errorf(protocol.CodeUnknownKey, "key %d is not installed on broker %d", settings.KeyID, s.BrokerID)
+func (s *Store) GetTariff(shard *shardstate.Shard) (ledger.Tariff, *protocol.Error) {
+	settings := s.getShardSettings(shard)
+	if failure := s.checkUsable(settings); failure != nil {
+		return ledger.DefaultTariff(), failure
 	}
 	return buildTariff(&settings.Settings), nil
+}
+
+// checkUsable returns the reason why the broker can open no chain under settings, which may be nil.
+func (s *Store) checkUsable(settings *Active) *protocol.Error {
+	if settings == nil {
+		return protocol.Errorf(protocol.CodeUnavailable, "broker %d has not read the settings from shard %d yet", s.BrokerID, ShardID)
+	}
+	if s.Keys.FindKey(settings.KeyID) == nil {
+		return protocol.Errorf(protocol.CodeUnknownKey, "key %d is not installed on broker %d", settings.KeyID, s.BrokerID)
+	}
+	return nil
+}
+
+// CheckReadiness returns an error until the broker has read complete settings, and while it lacks their signing key.
+func (s *Store) CheckReadiness() error {
+	source := s.source.Load()
+	if failure := s.checkUsable(source); failure != nil {
+		return errors.New(failure.Message)
+	}
+	if !source.HasWindows {
+		return errors.New("the settings have no windows yet; the leader of shard 0 stores them once the brokers' clocks agree")
+	}
+	return nil
 }
 
 // ListBrokers returns the brokers of the configuration file and of the settings.
@@ -189,22 +140,17 @@ func (s *Store) ListBrokers() []config.Node {
 	return nodes
 }
 
-// Run polls the settings until ctx ends. It calls afterPoll after each read, also a failed one.
-func (s *Store) Run(ctx context.Context, afterPoll func()) {
+// Run calls refreshSettings until ctx ends, and afterRefresh after each call.
+func (s *Store) Run(ctx context.Context, afterRefresh func()) {
 	goroutines := new(sync.WaitGroup)
 	defer goroutines.Wait()
 	goroutines.Go(func() { s.followKeyFiles(ctx) })
-	var fallback fallbackState
 	for {
-		startedAt := time.Now()
-		s.activateLocalCopy()
-		if !s.Refresh(ctx) {
-			s.searchOtherCopies(ctx, &fallback, startedAt)
-		}
-		afterPoll()
-		interval := pollInterval
-		if s.active.Load() == nil || !s.IsCurrent() {
-			interval = RetryInterval
+		s.refreshSettings(ctx)
+		afterRefresh()
+		interval := refreshInterval
+		if source := s.source.Load(); source == nil || !source.HasWindows {
+			interval = startupInterval
 		}
 		if sleep.For(ctx, interval) != nil {
 			return
@@ -212,9 +158,29 @@ func (s *Store) Run(ctx context.Context, afterPoll func()) {
 	}
 }
 
+// refreshSettings completes an interrupted change on the shards that the broker leads. The next call repeats a step that fails.
+func (s *Store) refreshSettings(ctx context.Context) {
+	s.updateActive()
+	copies := s.listServedCopies()
+	source, failure := s.Read(ctx)
+	if failure != nil {
+		if !failure.Reason.Retryable() {
+			s.Logger.Error("settings cannot be read", "error", failure)
+		}
+		return
+	}
+	defer s.ownRecord.Store(nil)
+	if source.HasCopies {
+		record := encodeCopy(source.Stamp, source.record)
+		s.ownRecord.Store(&record)
+		_ = s.replaceCopies(ctx, copies, record)
+	}
+	s.maintainRecord(ctx, source)
+}
+
 // followKeyFiles reloads the keys until ctx ends, so that a deleted key verifies no further tag.
 func (s *Store) followKeyFiles(ctx context.Context) {
-	for isFailing := false; sleep.For(ctx, pollInterval) == nil; {
+	for isFailing := false; sleep.For(ctx, refreshInterval) == nil; {
 		err := s.Keys.Reload()
 		if err != nil && !isFailing {
 			s.Logger.Error("ledger keys cannot be read", "error", err)
@@ -231,112 +197,82 @@ func (s *Store) loadMissingKeys(publicKeys []protocol.PublicKey) {
 	}
 }
 
-// Refresh reports whether its linearizable read has succeeded.
-func (s *Store) Refresh(ctx context.Context) bool {
-	_, failure := s.Read(ctx)
-	if failure == nil {
-		// A paused broker must not delay the next read until the settings no longer count as current.
-		ctx, cancel := context.WithTimeout(ctx, maxCheckAge/3)
-		defer cancel()
-		s.maintainRecord(ctx)
-	} else if !failure.Reason.Retryable() {
-		s.Logger.Error("settings cannot be read", "error", failure)
-	}
-	return failure == nil
-}
-
-// Read makes a linearizable read, and activates its result.
+// Read returns the settings of ShardID, linearizably.
 func (s *Store) Read(ctx context.Context) (*Active, *protocol.Error) {
 	var read op.GetMetadata
-	if current := s.active.Load(); current != nil {
-		read.KnownStamp = current.Stamp
+	if source := s.source.Load(); source != nil {
+		read.KnownStamp = source.Stamp
 	}
-	startedAt := time.Now()
-	outcome, failure := s.callShard(ctx, &read)
+	outcome, failure := s.callShard(ctx, ShardID, &read)
 	if failure == nil {
 		failure = s.Activate(outcome.Number, outcome.Record)
 	}
-	if failure == nil {
-		s.confirmedAt.Store(&startedAt)
-		s.checkedAt.Store(&startedAt)
-	}
-	return s.active.Load(), failure
+	return s.source.Load(), failure
 }
 
-// Activate makes record the active settings, unless they are as recent.
+// Activate takes the result of a read of ShardID, unless another read has returned one that is as recent.
 func (s *Store) Activate(stamp uint64, record []byte) *protocol.Error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if current := s.active.Load(); current != nil && current.Stamp >= stamp {
+	previous := s.source.Load()
+	if previous != nil && previous.Stamp >= stamp {
 		return nil
 	}
-	settings := &Active{Stamp: stamp, activatedAt: time.Now(), record: record}
-	if err := settings.decode(record); err != nil {
-		return protocol.Errorf(protocol.CodeUnsupportedVersion, "version %d of the settings: %v", uint32(stamp), err)
+	settings, failure := s.decodeRecord(stamp, record)
+	if failure != nil {
+		return failure
 	}
 	// A refusal changes only the record, and must not delay recordSealDeadlines.
-	if current := s.active.Load(); current != nil && current.Revision == settings.Revision && current.Stamp>>32 == stamp>>32 {
-		settings.activatedAt = current.activatedAt
-	}
-	if windows := settings.Windows; settings.Revision == 0 {
-		settings.Settings = *s.buildDefaultSettings()
-		settings.Windows = windows
-	}
-	if settings.HasWindows = settings.Windows != (admin.Windows{}); !settings.HasWindows {
-		s.adoptFileWindows(&settings.storedSettings)
+	if previous != nil && previous.Revision == settings.Revision && previous.PendingRevision == settings.PendingRevision {
+		settings.activatedAt = previous.activatedAt
 	}
 	if settings.Revision == 0 && settings.Windows != s.readFileWindows() {
 		s.Logger.Warn("the windows in the configuration file are ignored; change them with `chunkpay settings`", "windows", settings.Windows)
 	}
-	settings.policy = settings.buildPolicy()
-	spendWindowSeconds, _ := settings.getSpendWindowRange()
-	s.loadMissingKeys(settings.PublicKeys)
-	metadata := wire.Metadata{
-		Revision: stamp, RolloutPercent: settings.computeRollout(), Brokers: settings.Brokers,
-		Directory: protocol.Directory{Version: protocol.Version, Gateways: settings.Gateways},
-		Parameters: protocol.Parameters{
-			ShardCount: s.Cluster.ShardCount, Price: settings.Price, Fee: settings.Fee,
-			SpendWindowSeconds: spendWindowSeconds, PublicKeys: settings.PublicKeys,
-		},
-	}
-	settings.MetadataPacket = wire.AppendPacket(nil, wire.PacketMetadata, codec.Append(nil, &metadata))
-	s.active.Store(settings)
-	s.OnChange()
+	s.source.Store(settings)
+	s.updateActiveLocked()
 	return nil
 }
 
-// decode leaves s unchanged if record is empty.
-func (s *storedSettings) decode(record []byte) error {
-	switch {
-	case len(record) == 0:
-		return nil
-	case record[0] != recordFormat:
-		return fmt.Errorf("format %d is not supported, expected %d", record[0], recordFormat)
+func (s *Store) updateActive() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.updateActiveLocked()
+}
+
+// updateActiveLocked includes the local records, so that a broker which starts while ShardID is down can inform gateways.
+func (s *Store) updateActiveLocked() {
+	newest := s.source.Load()
+	for _, shard := range s.Shards {
+		newest = selectNewer(newest, s.loadLocalRecord(shard).settings)
 	}
-	return json.Unmarshal(record[1:], s)
+	previous := s.active.Load()
+	if newest == nil || previous != nil && previous.Stamp == newest.Stamp && bytes.Equal(previous.record, newest.record) {
+		return
+	}
+	s.active.Store(newest)
+	s.OnChange()
 }
 
-func encodeSettings(settings any) []byte {
-	data, _ := json.Marshal(settings) // No field can fail to encode.
-	return append([]byte{recordFormat}, data...)
-}
-
-// storeSettings replaces current with next, and activates the result. It fails
+// storeSettings replaces current with next, and returns the settings after that. It fails
 // with protocol.CodeConflict if the record has changed since current.
-func (s *Store) storeSettings(ctx context.Context, current *Active, next *storedSettings) *protocol.Error {
+func (s *Store) storeSettings(ctx context.Context, current *Active, next *storedSettings) (*Active, *protocol.Error) {
 	change := op.SetMetadata{ExpectedVersion: uint64(uint32(current.Stamp)), Record: encodeSettings(next)}
-	if len(change.Record) > op.MaxPayloadSize {
-		return protocol.Errorf(protocol.CodeTooLarge, "settings have %d bytes, maximum %d", len(change.Record), op.MaxPayloadSize)
+	if len(change.Record) > maxRecordSize {
+		return nil, protocol.Errorf(protocol.CodeTooLarge, "settings have %d bytes, maximum %d", len(change.Record), maxRecordSize)
 	}
-	_, failure := s.callShard(ctx, &change)
-	if failure == nil {
-		_, failure = s.Read(ctx)
+	if _, failure := s.callShard(ctx, ShardID, &change); failure != nil {
+		return nil, failure
 	}
-	return failure
+	stored, failure := s.Read(ctx)
+	if failure != nil {
+		return nil, protocol.Errorf(protocol.CodeUnknown, "the settings are stored, but cannot be read: %v", failure)
+	}
+	return stored, nil
 }
 
-// callShard sends operation to the leader of ShardID.
-func (s *Store) callShard(ctx context.Context, operation op.Operation) (outcome op.Outcome, failure *protocol.Error) {
-	failure = s.Router.Call(ctx, ShardID, payword.AccountID{}, &op.Request{Operation: operation}, &outcome)
+// callShard sends operation to the leader of shard.
+func (s *Store) callShard(ctx context.Context, shard uint16, operation op.Operation) (outcome op.Outcome, failure *protocol.Error) {
+	failure = s.Router.Call(ctx, shard, payword.AccountID{}, &op.Request{Operation: operation}, &outcome)
 	return outcome, failure
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/broker/shardstate"
 	"github.com/novellastream/chunkpay/internal/ledger"
 )
 
@@ -44,15 +45,16 @@ func (s *storedSettings) buildPolicy() ledger.Policy {
 
 func convertSeconds(seconds uint32) time.Duration { return time.Duration(seconds) * time.Second }
 
-// SelectPolicy returns the policy that state should have. Until the settings have
-// windows, only a shard without accounts takes those of the configuration file.
-func (s *Store) SelectPolicy(state *ledger.Shard) ledger.Policy {
-	if settings := s.active.Load(); settings != nil && settings.HasWindows {
-		if !s.IsCurrent() {
-			return state.Policy()
-		}
+// SelectPolicy returns the policy that shard should have.
+func (s *Store) SelectPolicy(shard *shardstate.Shard) ledger.Policy {
+	if settings := s.getShardSettings(shard); settings != nil && settings.HasWindows {
 		return settings.policy
 	}
+	return s.selectInitialPolicy(shard.Ledger)
+}
+
+// selectInitialPolicy applies until the settings have windows. Only a shard without accounts takes those of the configuration file.
+func (s *Store) selectInitialPolicy(state *ledger.Shard) ledger.Policy {
 	if state.Status().AccountCount == 0 {
 		return (&storedSettings{Settings: admin.Settings{Windows: s.readFileWindows()}}).buildPolicy()
 	}
@@ -67,18 +69,18 @@ func (s *Store) readFileWindows() admin.Windows {
 // adoptFileWindows gives settings without windows those of the configuration
 // file, as a change from the ones that the settings shard has applied.
 func (s *Store) adoptFileWindows(settings *storedSettings) {
-	policy := s.SelectPolicy(s.Shard.Ledger)
+	policy := s.selectInitialPolicy(s.Shards[ShardID].Ledger)
 	settings.Windows = admin.NewWindows(policy.SpendWindow, policy.RedemptionWindow, policy.EpochDuration)
 	settings.changeWindows(s.readFileWindows(), s.Clock.Now())
 }
 
-// maintainWindows gives next windows if it has none, and ends a transition that is due.
+// maintainWindows gives next windows if it has none, and ends a transition that is due and that every shard has.
 func (s *Store) maintainWindows(next *storedSettings, hasWindows bool, now time.Time) {
 	switch {
 	case !hasWindows:
 		next.Transition = windowTransition{}
 		s.adoptFileWindows(next)
-	case next.Transition != windowTransition{} && now.After(next.Transition.EndsAt):
+	case next.Transition != windowTransition{} && next.PendingRevision == 0 && now.After(next.Transition.EndsAt):
 		next.Transition = windowTransition{}
 	}
 }
