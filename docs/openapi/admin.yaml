@@ -712,7 +712,7 @@ components:
     Audit:
       type: object
       additionalProperties: false
-      required: [balanced, violations, account_count, open_chain_count, totals, available, escrow, debt, unfunded_credit, lost_credit, losses, compared_replica_count]
+      required: [balanced, violations, account_count, open_chain_count, totals, available, escrow, debt, restore_write_off, losses, compared_replica_count]
       properties:
         balanced: {type: boolean}
         violations: {type: array, items: {type: string}}
@@ -722,8 +722,18 @@ components:
         available: {$ref: '#/components/schemas/ClassAmounts'}
         escrow: {$ref: '#/components/schemas/ClassAmounts'}
         debt: {type: integer, format: int64}
-        unfunded_credit: {type: integer, format: int64, nullable: true, description: 'A lower bound after a loss, or null if it is unknown.'}
-        lost_credit: {type: integer, format: int64, nullable: true, description: 'A lower bound after a loss, or null if it is unknown.'}
+        restore_write_off:
+          type: integer
+          format: int64
+          description: The sum of `totals.restore_write_off`. It is positive if restores have left payees more credit than payers were charged.
+        unaligned_shards:
+          type: array
+          items: {type: integer, format: int64}
+          description: Shards that lost entries under release 0.5 or earlier. They are not compared with other shards until the next restore.
+        unbooked_difference:
+          type: integer
+          format: int64
+          description: The difference of those shards from the others, as far as open chains cannot explain it, with the sign of `restore_write_off`.
         losses:
           type: array
           items:
@@ -758,6 +768,7 @@ components:
         invoices_paid: {type: integer, format: int64}
         shortfall: {type: integer, format: int64}
         granted_quality_s: {type: integer, format: int64}
+        restore_write_off: {$ref: '#/components/schemas/ClassAmounts'}
     ClassAmounts:
       type: object
       additionalProperties: false
