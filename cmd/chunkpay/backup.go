@@ -53,7 +53,6 @@ func updateArchive(command *cobra.Command, update func(*archive.Writer) error) e
 	if err != nil {
 		return err
 	}
-	writer.RestoreID = settings.Restore.ID
 	return errors.Join(update(writer), writer.Close())
 }
 

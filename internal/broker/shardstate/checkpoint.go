@@ -27,11 +27,6 @@ func (s *Shard) BuildCheckpointEntry(now time.Time) []byte {
 	return batch.Finish(now, ledger.DefaultTariff())
 }
 
-// BuildCheckpointEntry is [Shard.BuildCheckpointEntry] without a writer, for an override.
-func BuildCheckpointEntry(now time.Time) []byte {
-	return ledger.NewBatch(1).Finish(now, ledger.DefaultTariff())
-}
-
 // Checkpoint summarizes one replica's state after the entry at Index.
 type Checkpoint struct {
 	Index uint64

@@ -21,7 +21,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -59,8 +58,6 @@ type manifest struct {
 	Incomplete bool `json:"incomplete"`
 	// HasSeenRollback is true from the refusal of a shard that has gone backwards until the next complete fetch.
 	HasSeenRollback bool `json:"has_seen_rollback,omitempty"`
-	// FollowedRestoreID is [Writer.RestoreID] at the last complete fetch.
-	FollowedRestoreID string `json:"followed_restore_id,omitempty"`
 	// RestoredGeneration is the highest generation that a restore has started.
 	RestoredGeneration uint16 `json:"restored_generation"`
 	// ShardEnds holds a cursor that each shard has reached. It is replaced, never modified.
@@ -153,10 +150,6 @@ type Writer struct {
 	// Retention, unless it is 0, makes Summarize delete the entries and snapshots
 	// that no state of the last Retention needs. OpenWriter sets the stored value.
 	Retention time.Duration
-	// RestoreID is that of the cluster's last restore, or empty. After it has changed, shards may go backwards.
-	RestoreID string
-	// AcceptsRollback follows shards that have gone backwards without a restore.
-	AcceptsRollback bool
 	// Logger receives gaps, damage and failures. OpenWriter sets the default.
 	Logger *slog.Logger
 
@@ -166,11 +159,8 @@ type Writer struct {
 	// downloadEventCount counts the starts and ends of snapshot downloads.
 	downloadEventCount int
 
-	// refusesRollback is true from a refusal of checkRollback until the next complete fetch. Unlike the manifest, it can be read while the disk hangs.
-	refusesRollback atomic.Bool
-
 	graphs graphBuilder
-	// snapshotLoadMutex is held by readOutline.
+	// snapshotLoadMutex admits one readOutline or replayOutline at a time, since each takes the memory of its shard.
 	snapshotLoadMutex sync.Mutex
 
 	inventoriesMutex     sync.Mutex

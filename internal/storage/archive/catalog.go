@@ -20,10 +20,6 @@ type catalog struct {
 	Discarded []discardedSegment `json:"discarded,omitempty"`
 	// Indexed is the state up to which every closed segment is listed.
 	Indexed Cursor `json:"indexed"`
-	// LedgerVersion is that of the state Indexed, or 0 in a catalog of an earlier release.
-	LedgerVersion uint16 `json:"ledger_version,omitempty"`
-	// OpenStartCount is the entry count at which the open segment of the state Indexed starts, or 0 if replicas need not agree on it.
-	OpenStartCount uint64 `json:"open_start_count,omitempty"`
 	// MaxMillis is the latest time of any entry up to the state Indexed, and TimeSteps lists the places where time has stepped back.
 	MaxMillis int64      `json:"max_ms,omitempty"`
 	TimeSteps []timeStep `json:"time_steps,omitempty"`

@@ -22,7 +22,7 @@ func discardTwoWrites(t *testing.T, accountSurvives bool, beforeBackup func(*tes
 	c.backUp(directory)
 	older := copyArchive(t, directory)
 	c.writeTexts(testPayer, "private")
-	c.now = c.now.Add(time.Minute)
+	c.now = c.now.Add(24 * time.Hour)
 	c.writeTexts(testPayer, "private")
 	c.backUp(directory)
 	testutil.RequireEqual(t, "count of references before the loss", c.countPrivateReferences(directory), 2)

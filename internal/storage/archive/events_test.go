@@ -194,9 +194,9 @@ func TestEventsHaveTheDepositsOfDisksThatReturnAfterARestore(t *testing.T) {
 	c.depositCash(100, 20)
 	c.backUp(directory)
 
-	c.keepers, c.shards, c.restoreID = earlierKeepers, earlierShards, ""
+	c.keepers, c.shards = earlierKeepers, earlierShards
 	c.dropRecords()
-	c.backUp(directory)
+	c.followFork(directory)
 	if counts := c.countEventsByAmount(directory); counts[1] != 1 || counts[10] != 5 {
 		t.Errorf("the events have the counts %v by amount, expected 1 of the archived deposit and 5 of those that only the earlier disks had", counts)
 	}

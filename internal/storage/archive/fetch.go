@@ -113,6 +113,7 @@ func (w *Writer) fetchShard(ctx context.Context, source Source, shard *shardArch
 		}
 		if _, end := shard.findReadableEnd(); target != nil && end.EntryCount >= target.EntryCount {
 			shard.currentAsOf.Store(start.UnixNano())
+			shard.refusal.Store(nil)
 			return nil
 		}
 	}
@@ -151,70 +152,68 @@ func readVerifiedEntries(ctx context.Context, source Source, shard uint16, after
 }
 
 // startTimeline downloads a snapshot, and returns its position.
-func (w *Writer) startTimeline(ctx context.Context, source Source, shard *shardArchive) (start *ledger.Position, err error) {
-	markIncomplete := func(content *manifest) { content.Incomplete, w.downloadEventCount = true, w.downloadEventCount+1 }
-	last, end := shard.findReadableEnd()
-	next, err := shard.openTimeline(last.number + 1)
-	if err == nil {
-		// An interrupted download may have left a snapshot that is not listed.
-		err = os.RemoveAll(next.directory)
+func (w *Writer) startTimeline(ctx context.Context, source Source, shard *shardArchive) (*ledger.Position, error) {
+	if err := shard.findRecentRefusal(); err != nil {
+		return nil, err
 	}
+	// The replay precedes the download, because the brokers keep the entries after a snapshot only briefly.
+	archived, err := w.replayOutline(ctx, shard)
 	if err != nil {
 		return nil, err
 	}
-	var file snapshotFile
-	var refusal error
-	err = source.ReadSnapshot(ctx, shard.id, func(position ledger.Position, input io.Reader) (err error) {
-		// The source would answer an error with a request to another broker.
-		if next.followsRollback, refusal = w.checkRollback(shard, position, false); refusal != nil {
-			return nil
-		}
-		file, err = storeSnapshot(next, position, func(output io.Writer) error {
-			_, err := io.Copy(output, input)
-			return err
-		})
-		return err
-	})
-	var outline snapshotOutline
-	if err = cmp.Or(refusal, err); err == nil {
-		outline, err = w.readOutline(shard, file)
+	file, err := shard.downloadSnapshot(ctx, source)
+	if err != nil {
+		return nil, err
 	}
-	if err == nil && !next.followsRollback {
-		next.followsRollback, err = w.checkFork(shard, file.Position, outline)
+	outline, err := w.readOutline(shard, file)
+	if err == nil {
+		err = w.checkSnapshot(shard, &archived, &outline)
 	}
 	if err == nil {
 		// A restore starts from the last listed snapshot, and would credit the deposits of a missing spill again.
 		err = shard.fetchMissingSpills(ctx, source, outline.spills)
 	}
 	if err != nil {
-		return nil, errors.Join(err, os.RemoveAll(next.directory))
+		return nil, errors.Join(err, os.RemoveAll(file.timeline.directory))
 	}
+	return &file.Position, w.addTimeline(shard, file)
+}
+
+// downloadSnapshot stores the leader's snapshot in a new timeline, which is not part of the archive before addTimeline.
+func (s *shardArchive) downloadSnapshot(ctx context.Context, source Source) (file snapshotFile, err error) {
+	last, _ := s.findReadableEnd()
+	next, err := s.openTimeline(last.number + 1)
+	if err == nil {
+		// An interrupted download may have left a snapshot that is not listed.
+		err = os.RemoveAll(next.directory)
+	}
+	if err != nil {
+		return file, err
+	}
+	err = source.ReadSnapshot(ctx, s.id, func(position ledger.Position, input io.Reader) (err error) {
+		file, err = storeSnapshot(next, position, func(output io.Writer) error {
+			_, err := io.Copy(output, input)
+			return err
+		})
+		return err
+	})
+	if err != nil {
+		return file, errors.Join(err, os.RemoveAll(next.directory))
+	}
+	return file, nil
+}
+
+// addTimeline makes shard continue from a result of downloadSnapshot.
+func (w *Writer) addTimeline(shard *shardArchive, file snapshotFile) error {
+	markIncomplete := func(content *manifest) { content.Incomplete, w.downloadEventCount = true, w.downloadEventCount+1 }
 	if err := w.editManifest(markIncomplete); err != nil {
-		return nil, err
+		return err
 	}
-	start, err = &file.Position, shard.addSnapshot(file)
+	_, end := shard.findReadableEnd()
+	err := shard.addSnapshot(file)
 	if err == nil {
 		w.Logger.Warn("archive has a gap in its entries, and continues from a snapshot; statements come from the brokers' history",
-			"shard", shard.id, "after_entry", end.EntryCount, "until_entry", start.EntryCount, "generation", start.Generation)
+			"shard", shard.id, "after_entry", end.EntryCount, "until_entry", file.Position.EntryCount, "generation", file.Position.Generation)
 	}
-	return start, errors.Join(err, w.editManifest(markIncomplete))
-}
-
-// snapshotOutline lists the files that belong to a snapshot.
-type snapshotOutline struct {
-	catalog history.Catalog
-	spills  []ledger.Spill
-	// version is that of the ledger.
-	version uint16
-}
-
-// readOutline loads one snapshot at a time, since each takes the memory of its shard.
-func (w *Writer) readOutline(shard *shardArchive, file snapshotFile) (snapshotOutline, error) {
-	w.snapshotLoadMutex.Lock()
-	defer w.snapshotLoadMutex.Unlock()
-	recorder := history.NewRecorder(shard.id, shard.shardCount)
-	if err := file.read(recorder.Restore); err != nil {
-		return snapshotOutline{}, err
-	}
-	return snapshotOutline{recorder.GetCatalog(), recorder.Ledger.ListSpills(), recorder.Ledger.Version()}, nil
+	return errors.Join(err, w.editManifest(markIncomplete))
 }

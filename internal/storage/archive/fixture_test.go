@@ -36,8 +36,6 @@ type testCluster struct {
 	stepsPerRead int
 	// servesFromFollower omits the shard's position from each response with records.
 	servesFromFollower bool
-	// restoreID is that of the last restore.
-	restoreID string
 
 	mutex    sync.Mutex
 	random   *rand.Rand
@@ -237,7 +235,7 @@ func (c *testCluster) updateArchive(directory string, update func(*Writer)) {
 	writer, err := OpenWriter(directory, testClusterID, testShardCount)
 	testutil.RequireNoError(c.t, err)
 	defer func() { testutil.RequireNoError(c.t, writer.Close()) }()
-	writer.Logger, writer.RestoreID = slog.New(slog.DiscardHandler), c.restoreID
+	writer.Logger = slog.New(slog.DiscardHandler)
 	update(writer)
 }
 
@@ -269,7 +267,6 @@ func (c *testCluster) restore(directory string, options RestoreOptions) (restore
 }
 
 func (c *testCluster) startRestored(restored *Restored) {
-	c.restoreID = restored.ID
 	c.resetShards()
 	c.dropRecords()
 	for id, spillSet := range c.keepers {

@@ -24,7 +24,7 @@ const (
 
 // IsClusterFailure reports whether err is a state of the cluster that [Writer.Follow] outlasts.
 func IsClusterFailure(err error) bool {
-	return hasCode(err, protocol.CodeUnavailable) || errors.Is(err, ErrRolledBack)
+	return hasCode(err, protocol.CodeUnavailable) || errors.Is(err, ErrRolledBack) || errors.Is(err, ErrUnverifiedGap)
 }
 
 // Follow keeps the archive current until ctx ends, and then updates it once more. It logs failures

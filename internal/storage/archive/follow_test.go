@@ -16,7 +16,7 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// captureDisks returns a function that rolls every shard back to its present state.
+// captureDisks returns a function that rolls every shard back to its present state, and restarts it.
 func (c *testCluster) captureDisks() (rollBack func()) {
 	var disks [testShardCount]bytes.Buffer
 	for id, keeper := range c.keepers {
@@ -27,8 +27,9 @@ func (c *testCluster) captureDisks() (rollBack func()) {
 	return func() {
 		c.dropRecords()
 		for id, keeper := range c.keepers {
-			testutil.RequireNoError(c.t, keeper.Restore(&disks[id]))
+			testutil.RequireNoError(c.t, keeper.Restore(bytes.NewReader(disks[id].Bytes())))
 		}
+		c.electLeaders()
 	}
 }
 
@@ -57,10 +58,7 @@ func TestBackupRefusesARolledBackCluster(t *testing.T) {
 		testutil.RequireEqual(t, "restored balance", content.Balance, expected[index].Balance)
 	}
 
-	c.updateArchive(copyArchive(t, directory), func(writer *Writer) {
-		writer.AcceptsRollback = true
-		testutil.RequireNoError(t, writer.Fetch(t.Context(), c))
-	})
+	c.backUp(t.TempDir())
 	c.restore(directory, RestoreOptions{})
 	c.backUp(directory)
 	c.runSteps(100)
@@ -138,10 +136,7 @@ func TestEventsHaveTheDepositsAfterAnAcceptedRollback(t *testing.T) {
 	rollBack()
 	c.now = c.now.Add(time.Minute)
 	c.depositCash(10, 5)
-	c.updateArchive(directory, func(writer *Writer) {
-		writer.AcceptsRollback = true
-		testutil.RequireNoError(t, writer.Summarize(t.Context(), c))
-	})
+	c.followFork(directory)
 	if counts := c.countEventsByAmount(directory); counts[1] != 1 || counts[10] != 5 {
 		t.Errorf("the events have the counts %v by amount, expected 1 of the first deposit and 5 of those after the rollback", counts)
 	}
@@ -184,9 +179,9 @@ func TestErasureReachesTheNotesOfAnAbandonedRestore(t *testing.T) {
 	c.backUp(directory)
 	abandonRestore := c.restoreTentatively(directory)
 	c.runSteps(100)
-	// The pause closes a segment with the first text. The second stays among the recent notes.
+	// The next day closes a segment with the first text. The second stays among the recent notes.
 	c.writeTexts(testPayer, "private")
-	c.now = c.now.Add(time.Minute)
+	c.now = c.now.Add(24 * time.Hour)
 	c.runSteps(10)
 	c.backUp(directory)
 	c.writeTexts(testPayer, "private")
@@ -194,7 +189,7 @@ func TestErasureReachesTheNotesOfAnAbandonedRestore(t *testing.T) {
 	abandonRestore()
 	c.now = c.now.Add(time.Minute)
 	c.eraseAccount(testPayer)
-	c.backUp(directory)
+	c.followFork(directory)
 	if paths := findText(directory, "private"); len(paths) > 0 {
 		t.Errorf("%v still hold the erased text", paths)
 	}

@@ -183,10 +183,9 @@ func (w *Writer) storeShardEnds() error {
 		ends[id], _ = s.findEnd()
 		s.inventoryMutex.Unlock()
 	}
-	w.refusesRollback.Store(false)
 	return w.editManifest(func(content *manifest) {
 		content.ShardEnds, content.AwaitsFirstFetch = &ends, false
-		content.HasSeenRollback, content.FollowedRestoreID = false, w.RestoreID
+		content.HasSeenRollback = false
 	})
 }
 

@@ -46,8 +46,10 @@ func (w *Writer) NewMonitoringHandler() http.Handler {
 		func(report *ShardReport) int { return len(report.Damage) })
 	mux := http.NewServeMux()
 	httpserver.AddMonitoringRoutes(mux, registry, func() (string, error) {
-		if w.refusesRollback.Load() {
-			return "", fmt.Errorf("%w. %s", ErrRolledBack, rollbackRemedy)
+		for _, shard := range w.shards {
+			if refusal := shard.refusal.Load(); refusal != nil {
+				return "", fmt.Errorf("shard %d: %w", shard.id, refusal.err)
+			}
 		}
 		if slices.ContainsFunc(w.shards, func(shard *shardArchive) bool { return shard.currentAsOf.Load() == 0 }) {
 			return "", errors.New("a shard has not been fetched since the backup started")

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,7 +37,11 @@ func TestEventsResumeAfterTheRetentionHasDeletedAFork(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c, directory := newTestCluster(t, 1), t.TempDir()
 			c.now = time.Now().Add(-time.Minute)
-			c.upgradeToLatest()
+			if strings.HasPrefix(name, "restore") {
+				c.upgradeToLatest()
+			} else {
+				c.upgradeToVersion(op.Version4)
+			}
 			c.depositRange(1, 3)
 			c.backUp(directory)
 			fork := prepareFork(c, directory)
@@ -48,10 +53,9 @@ func TestEventsResumeAfterTheRetentionHasDeletedAFork(t *testing.T) {
 			fork()
 			c.now = c.now.Add(10 * time.Second)
 			c.depositRange(41, 100)
-			c.updateArchive(directory, func(writer *Writer) {
-				writer.AcceptsRollback = true
-				testutil.RequireNoError(t, writer.Summarize(t.Context(), c))
-			})
+			if !strings.HasPrefix(name, "restore") {
+				c.followFork(directory)
+			}
 			c.backUp(directory)
 			setAge(t, directory, "shard-*/*/*.snapshot", 2*DefaultRetention)
 			c.backUp(directory)

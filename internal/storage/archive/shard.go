@@ -47,6 +47,8 @@ type shardArchive struct {
 	notesEnd *ledger.Position
 	// currentAsOf is the start of the last successful fetch, in Unix nanoseconds.
 	currentAsOf atomic.Int64
+	// refusal is set from a refused snapshot until the next successful fetch. It can be read while the disk hangs.
+	refusal atomic.Pointer[refusal]
 	// historyTimeline is the number of the last timeline for whose start the history files have been fetched.
 	historyTimeline atomic.Uint64
 	// spillMutex is held by writeSpill.
@@ -96,6 +98,7 @@ type timeline struct {
 	// end is the last position that was durable. A damaged log ends before it.
 	end ledger.Position
 	// followsRollback is true if the timeline repeats entry counts of the previous one within a generation.
+	// Only releases up to 0.5 added such timelines.
 	followsRollback bool
 }
 

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/ledger"
-	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/storage/history"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -248,11 +247,7 @@ func (i *indexer) storeCatalog() error {
 		content.Fetched = new(i.fetched)
 	}
 	if !content.Indexed.isAfter(i.cursor) {
-		content.Indexed, content.LedgerVersion, content.OpenStartCount = i.cursor, i.state.Version(), 0
-		// An empty segment may follow one that only beforeGap has closed.
-		if open := i.recorder.GetCatalog().Open; content.LedgerVersion >= op.Version4 && open.Start != open.End {
-			content.OpenStartCount = open.Start.EntryCount
-		}
+		content.Indexed = i.cursor
 	}
 	for index := range content.Segments {
 		content.Segments[index].AwaitsNotes = i.awaitsNotes[content.Segments[index].Segment]

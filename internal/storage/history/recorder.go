@@ -21,7 +21,7 @@ const (
 	minSegmentItemCount, maxSegmentItemCount = 1 << 12, 1 << 16
 	accountsPerItem                          = 16
 	// MaxTimeStep is the largest difference between the times of consecutive entries that is no pause, since a
-	// serving shard has an entry each second. From op.Version4 on, a pause starts a segment.
+	// serving shard has an entry each second. At op.Version4, which has no writer IDs, a pause starts a segment.
 	MaxTimeStep = 3 * time.Second
 )
 
@@ -106,7 +106,7 @@ func (r *Recorder) Apply(entry []byte, results *ledger.Results) error {
 	defer r.mutex.Unlock()
 	open := &r.catalog.Open
 	previousMillis, previousVersion := open.EndMillis, r.Ledger.Version()
-	followsPause := previousVersion >= op.Version4 && max(timeMillis-previousMillis, previousMillis-timeMillis) > MaxTimeStep.Milliseconds()
+	followsPause := previousVersion == op.Version4 && max(timeMillis-previousMillis, previousMillis-timeMillis) > MaxTimeStep.Milliseconds()
 	if followsPause || timeMillis/MillisPerDay != open.StartMillis/MillisPerDay {
 		r.closeSegmentLocked()
 	}
