@@ -51,6 +51,9 @@ type epoch struct {
 	// or the negated seal delay until that shard's next tick. On the payer's
 	// shard it is only an estimate, for statements.
 	deadline time.Duration
+	// chainCount, unless it is 0, says that the epoch's chains are the last chainCount sequences before end, and that
+	// the earlier ones were skipped. Only the payee's shard has it, from op.Version5.
+	chainCount uint32
 }
 
 // closedDeadline is that of a range whose chains have expired and are closed, while an earlier epoch awaits its seal.

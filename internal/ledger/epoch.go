@@ -40,9 +40,11 @@ func (s *state) hasChainsInEpoch() bool {
 func (s *Shard) endEpochs() {
 	for payeeShard := range s.shardCount {
 		if issued := s.counterparts[payeeShard].currentIssued(); issued.next > issued.ended {
+			chainCount := issued.next - issued.ended
 			issued.ended = issued.next
 			issued.epochs = append(issued.epochs, epoch{end: issued.ended, deadline: s.servingTime + s.epochSealDelay})
 			s.announceEpochEnd(payeeShard, issued)
+			s.announceChainCount(payeeShard, issued, chainCount)
 		}
 	}
 	s.epochStart, s.epochSealDelay = s.servingTime, s.policy.sealDelay()
@@ -103,11 +105,15 @@ func (s *Shard) closeOvertakingEpoch(payerShard uint16, received *receivedChains
 	for _, earlier := range received.epochs[:index] {
 		start = max(start, earlier.end)
 	}
+	chainCount := uint64(received.epochs[index].chainCount)
+	if chainCount > 0 {
+		start = max(start, received.epochs[index].end-chainCount)
+	}
 	end := start
 	for count := 0; end < received.epochs[index].end && count < maxOvertakingChainsPerTick; count, end = count+1, end+1 {
-		// A long run without a redemption is one that op.SkipChainNumbers has left. The check precedes the creation of each
-		// block. Only both ends of the run are closed, and any real chain between them waits for the seal.
-		if count > 0 && end%sequencesPerBlock == 0 {
+		// Without a chainCount, a long run without a redemption is taken for skipped numbers. The check precedes the creation
+		// of each block. Only both ends of the run are closed, and any real chain between them waits for the seal.
+		if chainCount == 0 && count > 0 && end%sequencesPerBlock == 0 {
 			if used := min(received.marks.findUsedFrom(end), received.epochs[index].end); used > end+maxUnusedRun {
 				end = used - sequencesPerBlock
 			}

@@ -39,6 +39,9 @@ func init() { registerHandler((*Shard).advanceChainNumbers) }
 
 // advanceChainNumbers leaves the skipped numbers as chains without a record, which the next seal covers.
 func (s *Shard) advanceChainNumbers(*op.SkipChainNumbers, *Result) protocol.Code {
+	if s.version >= op.Version5 && s.hasChainsInEpoch() {
+		s.endEpochs()
+	}
 	for index := range s.counterparts {
 		issued := s.counterparts[index].currentIssued()
 		next := max(issued.next, issued.next&^maxChainNumber|s.computeEntryChainNumber())

@@ -38,6 +38,8 @@ const (
 	itemSuperseded
 	// itemFirstNumber tells the payee's shard that the chain numbers of this generation begin at sequence. It needs op.Version4.
 	itemFirstNumber
+	// itemChainCount follows an itemEnded with the same sequence, and its value is the epoch's chainCount. It needs op.Version5.
+	itemChainCount
 )
 
 type settlementItem struct {
@@ -53,7 +55,7 @@ func transcodeSettlementItems(c *codec.Codec, items *[]settlementItem, limit int
 		item := &(*items)[index]
 		c.Fields(itemSize).Uint8((*uint8)(&item.kind)).Uint16(&item.generation).Uint64(&item.sequence).Uint32(&item.value).End()
 		switch item.kind {
-		case itemClosed, itemEnded, itemSealed, itemSuperseded, itemFirstNumber:
+		case itemClosed, itemEnded, itemSealed, itemSuperseded, itemFirstNumber, itemChainCount:
 		default:
 			c.Fail(fmt.Errorf("%w: settlement item kind %d", codec.ErrInvalid, item.kind))
 		}
@@ -210,6 +212,10 @@ func (s *Shard) applyItem(source uint16, item *settlementItem) {
 		// The snapshot of an earlier version could not hold it.
 		if s.version >= op.Version4 {
 			counterpart.ensureReceived(item.generation).firstNumber = item.sequence
+		}
+	case itemChainCount:
+		if s.version >= op.Version5 {
+			counterpart.ensureReceived(item.generation).setChainCount(item.sequence, item.value)
 		}
 	}
 }

@@ -17,6 +17,13 @@ func (f *fixture) resumeAfterPause(pause time.Duration) {
 	f.applyBatch(0, func(b *Batch) { b.Append(&op.SkipChainNumbers{}) })
 }
 
+// upgradeToVersion4 selects the last version without chain counts.
+func (f *fixture) upgradeToVersion4() {
+	for shard := range f.shardCount() {
+		f.applyBatch(shard, func(b *Batch) { b.Append(&op.Upgrade{Version: op.Version4}) })
+	}
+}
+
 func TestSkippedChainNumbersChangeNoPayment(t *testing.T) {
 	d := newFundedDevice(t, payword.Cash, 1_000_000)
 	d.upgradeShards()
@@ -121,7 +128,7 @@ func TestChainOfDisksThatAreRolledBackWithTheirClocksIsLost(t *testing.T) {
 func TestShorterWindowsPassSkippedChainNumbersAfterAUsedBlock(t *testing.T) {
 	for _, pause := range []time.Duration{4 * time.Second, time.Minute, 66 * time.Second, 24 * time.Hour} {
 		d := newFundedDevice(t, payword.Cash, 1_000_000)
-		d.upgradeShards()
+		d.upgradeToVersion4()
 		d.resumeAfterPause(time.Minute)
 		d.setPolicy(func(policy *Policy) { policy.RedemptionWindow = time.Hour })
 		d.serveFor(10 * time.Second)
@@ -135,7 +142,7 @@ func TestShorterWindowsPassSkippedChainNumbersAfterAUsedBlock(t *testing.T) {
 		}
 		d.openChain(payee, 100)
 		d.serveFor(2 * time.Minute)
-		// A chain between two long runs waits for the seal.
+		// Without chain counts, a chain between two long runs waits for the seal.
 		if balance := d.getBalance(payer); balance.Escrow > 20_000 || pause <= 30*time.Second && balance.Escrow != 10_000 {
 			t.Errorf("after pauses of %v, the payer has %+v", pause, balance)
 		}
@@ -150,25 +157,51 @@ func TestShorterWindowsPassSkippedChainNumbersAfterAUsedBlock(t *testing.T) {
 	}
 }
 
-func TestChainBetweenTwoPausesIsRefundedByItsShorterWindow(t *testing.T) {
-	d := newFundedDevice(t, payword.Cash, 1_000_000)
-	d.upgradeShards()
+// shortenWindows opens a chain with a window of an hour, and then shortens the windows.
+func (d *device) shortenWindows() {
 	d.setPolicy(func(policy *Policy) { policy.RedemptionWindow = time.Hour })
 	d.serveFor(10 * time.Second)
 	d.openChain(payee, 100)
 	d.setPolicy(useShortWindows)
 	d.serveFor(10 * time.Second)
-	for range 2 {
+}
+
+func TestChainBetweenTwoPausesIsRefundedByItsShorterWindow(t *testing.T) {
+	for _, pause := range []time.Duration{4 * time.Second, 66 * time.Second, 10 * time.Minute, 24 * time.Hour} {
+		d := newFundedDevice(t, payword.Cash, 1_000_000)
+		d.upgradeShards()
+		d.shortenWindows()
+		for range 2 {
+			d.openChain(payee, 100)
+			d.resumeAfterPause(pause)
+		}
 		d.openChain(payee, 100)
-		d.resumeAfterPause(10 * time.Minute)
+		d.drainOutboxes()
+		for _, shard := range d.shards {
+			restoreShard(t, shard, encodeSnapshot(t, shard.Snapshot()))
+		}
+		d.serveFor(2 * time.Minute)
+		expectEqual(t, "escrow of the chain with the longer window", d.getBalance(payer).Escrow, 10_000)
+		if blockCount := len(d.shards[1].counterparts[0].received[0].marks.blocks); blockCount > 3 {
+			t.Errorf("after pauses of %v, the payee's shard has %d blocks for three chains", pause, blockCount)
+		}
+		d.serveFor(2 * time.Hour)
+		expectEqual(t, "payer balance after all windows", d.getBalance(payer), protocol.Balance{Cash: 1_000_000})
+		d.expectBalanced()
 	}
+}
+
+func TestUpgradeEndsAnEpochWithSkippedNumbers(t *testing.T) {
+	d := newFundedDevice(t, payword.Cash, 1_000_000)
+	d.upgradeToVersion4()
+	d.shortenWindows()
+	d.openChain(payee, 100)
+	d.resumeAfterPause(time.Hour)
+	d.upgradeShards()
 	d.openChain(payee, 100)
 	d.serveFor(2 * time.Minute)
-	var violation error
-	if escrow := d.getBalance(payer).Escrow; escrow != 10_000 {
-		violation = fmt.Errorf("the escrow is %d, expected only the 10000 of the chain with the longer window", escrow)
+	expectEqual(t, "escrow of the chain with the longer window", d.getBalance(payer).Escrow, 10_000)
+	if blockCount := len(d.shards[1].counterparts[0].received[0].marks.blocks); blockCount > 4 {
+		t.Errorf("the payee's shard has %d blocks for two chains", blockCount)
 	}
-	testutil.ExpectBug(t, "K286", violation)
-	d.serveFor(2 * time.Hour)
-	expectEqual(t, "payer balance after all windows", d.getBalance(payer), protocol.Balance{Cash: 1_000_000})
 }

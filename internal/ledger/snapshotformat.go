@@ -83,6 +83,7 @@ func (s *state) Transcode(c *codec.Codec) {
 		s.transcodeAlignment(c)
 		s.writers.transcode(c)
 		c.Uint16(&s.confirmedGeneration)
+		s.transcodeChainCounts(c)
 	}
 }
 

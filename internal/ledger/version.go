@@ -30,6 +30,10 @@ func (s *Shard) upgrade(upgrade *op.Upgrade, result *Result) protocol.Code {
 		s.version = op.Version4
 		s.createTimelines()
 	}
+	if s.version == op.Version4 && upgrade.Version >= op.Version5 && s.hasChainsInEpoch() {
+		// The current epoch may have skipped numbers between its chains, so it must get no chainCount.
+		s.endEpochs()
+	}
 	s.version = upgrade.Version
 	return protocol.CodeOK
 }
