@@ -58,14 +58,15 @@ func updateArchive(command *cobra.Command, update func(*archive.Writer) error) e
 
 func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "backup",
+		Use:     "backup [--from-disk DIRECTORY...]",
 		GroupID: groupCluster,
 		Short:   "Copy the ledger's feed into an archive, once or continuously",
 		Long: "Copy the ledger's feed into an archive, and continue an existing archive where it ends.\n" +
 			"The archive serves restore, statement, events, rings and audit --offline.\n" +
+			"With --from-disk, read the disks of stopped brokers instead, and leave them unchanged. Pass all surviving disks at once.\n" +
 			"It holds no keys: back up the cluster directory's configuration and keys separately.",
-		Example: "  chunkpay backup --archive /backup/chunkpay\n  chunkpay backup --archive /backup/chunkpay --follow",
-		Args:    cobra.NoArgs,
+		Example: "  chunkpay backup --archive /backup/chunkpay\n  chunkpay backup --archive /backup/chunkpay --follow\n" +
+			"  chunkpay backup --archive /backup/chunkpay --from-disk disks/broker-1 disks/broker-3",
 	}
 	addArchiveFlag(command)
 	follow := command.Flags().Bool("follow", false, "keep the archive about one second behind the cluster, until stopped")
@@ -73,7 +74,7 @@ func newBackupCommand() *cobra.Command {
 	retention := command.Flags().Duration("retain", archive.DefaultRetention,
 		"delete the entries and snapshots that are older, or 0 to keep them; the archive stores the value for later runs; statements keep all days")
 	addRemovedFlag(command, "accept-data-loss", "To keep rolled-back disks, stop the brokers, import the disks into a new archive with --from-disk, and restore that")
-	return configureAdminCommand(command, func(client *adminclient.Client, _ []string) error {
+	configureAdminCommand(command, func(client *adminclient.Client, _ []string) error {
 		if *retention != 0 && *retention < minRetention {
 			return fmt.Errorf("--retain is %v, expected at least %v", *retention, minRetention)
 		}
@@ -105,15 +106,14 @@ func newBackupCommand() *cobra.Command {
 			return printBackup(command, writer.ListReports())
 		})
 	})
+	return addFromDiskFlag(command)
 }
 
 // printBackup returns an error if a report has damage. The log has the details of each gap.
 func printBackup(command *cobra.Command, reports []archive.ShardReport) error {
 	var entryGapCount, historyGapCount int
-	var damage []string
 	for _, report := range reports {
 		entryGapCount, historyGapCount = entryGapCount+report.EntryGapCount, historyGapCount+len(report.HistoryGaps)
-		damage = append(damage, report.Damage...)
 	}
 	err := printResult(command, reports, func(output io.Writer) {
 		fmt.Fprintf(output, "Archived %d shards in %s.\n", len(reports), getArchiveDirectory(command))
@@ -124,10 +124,19 @@ func printBackup(command *cobra.Command, reports []archive.ShardReport) error {
 			fmt.Fprintf(output, "The history has %d gaps, which statements show as unitemized.\n", historyGapCount)
 		}
 	})
-	if err == nil && len(damage) > 0 {
-		err = fmt.Errorf("the new entries are archived, but %w:\n%s", archive.ErrDamaged, strings.Join(damage, "\n"))
+	return cmp.Or(err, describeDamage(reports))
+}
+
+// describeDamage returns nil unless a report has damage.
+func describeDamage(reports []archive.ShardReport) error {
+	var damage []string
+	for _, report := range reports {
+		damage = append(damage, report.Damage...)
 	}
-	return err
+	if len(damage) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the new entries are archived, but %w:\n%s", archive.ErrDamaged, strings.Join(damage, "\n"))
 }
 
 // followFeed keeps the archive current until ctx ends, and serves its monitoring

@@ -13,7 +13,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/fnv"
 	"log/slog"
 	"net"
 	"sync"
@@ -106,9 +105,7 @@ func RemoveRuntimeRecord(cluster *config.Cluster, id uint16) error {
 }
 
 func buildLayout(cluster *config.Cluster) replica.Layout {
-	clusterID := fnv.New64a()
-	clusterID.Write([]byte(cluster.ID + cluster.Restore.ID))
-	layout := replica.Layout{ClusterID: clusterID.Sum64(), GroupCount: int(cluster.ShardCount), ReplicaCount: cluster.ReplicaCount}
+	layout := replica.Layout{ClusterID: cluster.HashIdentity(cluster.Restore.ID), GroupCount: int(cluster.ShardCount), ReplicaCount: cluster.ReplicaCount}
 	for _, founder := range cluster.Broker.Founders {
 		layout.Members = append(layout.Members, replica.Member{ID: replica.NodeID(founder.ID), Zone: founder.Zone, Spare: founder.Spare})
 	}

@@ -3,6 +3,7 @@ package config
 import (
 	"errors"
 	"fmt"
+	"hash/fnv"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -82,6 +83,13 @@ func (r Restore) Compare(other Restore) RestoreOrder {
 // GetLastGeneration returns the highest generation that the operator's commands have started.
 // The disks and the archive that survive a failure may not know it.
 func (c *Cluster) GetLastGeneration() uint16 { return max(c.Restore.Generation, c.OverrideGeneration) }
+
+// HashIdentity returns the number by which disks and replicas tell the cluster under restoreID from others.
+func (c *Cluster) HashIdentity(restoreID string) uint64 {
+	hasher := fnv.New64a()
+	hasher.Write([]byte(c.ID + restoreID))
+	return hasher.Sum64()
+}
 
 // SetRestore starts the history of restore, whose generation must exceed GetLastGeneration.
 func (c *Cluster) SetRestore(restore Restore) {

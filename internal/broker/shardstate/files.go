@@ -2,7 +2,9 @@ package shardstate
 
 import (
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"os"
 	"path/filepath"
 
 	"github.com/novellastream/chunkpay/internal/config"
@@ -18,7 +20,7 @@ func OpenAll(cluster *config.Cluster, dataDirectory string, logger *slog.Logger)
 	for id := range cluster.ShardCount {
 		s := New(id, cluster.ShardCount)
 		s.History.Store, s.References.Store, s.References.Index = LocateHistory(dataDirectory, id), LocateSpills(dataDirectory, id), index
-		if s.Spool, err = feed.OpenSpool(filepath.Join(dataDirectory, "feed", formatShardName(id)), maxSpoolSize); err != nil {
+		if s.Spool, err = feed.OpenSpool(locateSpool(dataDirectory, id), maxSpoolSize); err != nil {
 			return nil, err
 		}
 		shards = append(shards, s)
@@ -32,6 +34,24 @@ func NewIndex(dataDirectory string, logger *slog.Logger) *references.Index {
 }
 
 func formatShardName(id uint16) string { return fmt.Sprintf("shard-%04d", id) }
+
+// ListShardDirectories returns the directories with the feed, the history or the references of a shard.
+func ListShardDirectories(dataDirectory string) ([]string, error) {
+	names, err := fs.Glob(os.DirFS(dataDirectory), "*/shard-*")
+	for index, name := range names {
+		names[index] = filepath.Join(dataDirectory, name)
+	}
+	return names, err
+}
+
+func locateSpool(dataDirectory string, shard uint16) string {
+	return filepath.Join(dataDirectory, "feed", formatShardName(shard))
+}
+
+// OpenSpoolForReading returns the feed of shard on the disk of a stopped broker.
+func OpenSpoolForReading(dataDirectory string, shard uint16) (*feed.Log, error) {
+	return feed.OpenLog(locateSpool(dataDirectory, shard), feed.LogOptions{IsExpendable: true})
+}
 
 // LocateHistory returns the history files of shard.
 func LocateHistory(dataDirectory string, shard uint16) history.Store {

@@ -24,14 +24,28 @@ func (s *Store) replayLog() error {
 	if err != nil || len(numbers) == 0 {
 		return err
 	}
-	lastNumber := slices.Max(numbers)
-	last, err := s.readSegment(lastNumber)
+	firstNumber, err := s.readLog(numbers)
 	if err != nil {
 		return err
 	}
-	firstNumber := last.header.firstNumber
+	for _, number := range numbers {
+		if number < firstNumber {
+			err = errors.Join(err, s.options.FS.Remove(s.getSegmentPath(number)))
+		}
+	}
+	return errors.Join(err, s.syncSegment(slices.Max(numbers)))
+}
+
+// readLog loads the live ones of the segments with numbers into s.content, and returns the number of the first.
+func (s *Store) readLog(numbers []uint64) (firstNumber uint64, err error) {
+	lastNumber := slices.Max(numbers)
+	last, err := s.readSegment(lastNumber)
+	if err != nil {
+		return 0, err
+	}
+	firstNumber = last.header.firstNumber
 	if lastNumber-firstNumber >= uint64(len(numbers)) {
-		return fmt.Errorf("the log has %d segments, expected all from %x through %x", len(numbers), firstNumber, lastNumber)
+		return 0, fmt.Errorf("the log has %d segments, expected all from %x through %x", len(numbers), firstNumber, lastNumber)
 	}
 	parsed := make([]*parsedSegment, lastNumber-firstNumber)
 	var readers errgroup.Group
@@ -43,22 +57,14 @@ func (s *Store) replayLog() error {
 		})
 	}
 	if err := readers.Wait(); err != nil {
-		return err
+		return 0, err
 	}
 	for _, next := range append(parsed, last) {
 		if err := s.replaySegment(next); err != nil {
-			return fmt.Errorf("%s: %w", s.getSegmentPath(next.header.number), err)
+			return 0, fmt.Errorf("%s: %w", s.getSegmentPath(next.header.number), err)
 		}
 	}
-	if err := s.checkContent(); err != nil {
-		return err
-	}
-	for _, number := range numbers {
-		if number < firstNumber {
-			err = errors.Join(err, s.options.FS.Remove(s.getSegmentPath(number)))
-		}
-	}
-	return errors.Join(err, s.syncSegment(lastNumber))
+	return firstNumber, s.checkContent()
 }
 
 func (s *Store) listSegments() ([]uint64, error) {
@@ -96,7 +102,7 @@ func (s *Store) readFile(path string) ([]byte, error) {
 	return content, err
 }
 
-func (s *Store) readSegment(number uint64) (*parsedSegment, error) {
+func (s *Store) parseSegmentFile(number uint64) (*parsedSegment, error) {
 	path := s.getSegmentPath(number)
 	content, err := s.readFile(path)
 	if err != nil {
@@ -106,12 +112,21 @@ func (s *Store) readSegment(number uint64) (*parsedSegment, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
+	return parsed, nil
+}
+
+// readSegment refuses a segment of another node.
+func (s *Store) readSegment(number uint64) (*parsedSegment, error) {
+	parsed, err := s.parseSegmentFile(number)
+	if err != nil {
+		return nil, err
+	}
 	switch stored, expected := parsed.header, s.buildHeader(); {
 	case stored.clusterID != expected.clusterID || stored.node != expected.node || stored.groupCount != expected.groupCount:
 		return nil, fmt.Errorf("%w: it holds node %d of cluster %x with %d groups, expected node %d of cluster %x with %d groups",
 			ErrMismatch, stored.node, stored.clusterID, stored.groupCount, expected.node, expected.clusterID, expected.groupCount)
 	case stored.number != number:
-		return nil, fmt.Errorf("%s holds segment %x", path, stored.number)
+		return nil, fmt.Errorf("%s holds segment %x", s.getSegmentPath(number), stored.number)
 	}
 	return parsed, nil
 }
