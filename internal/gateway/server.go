@@ -175,10 +175,10 @@ func (s *Server) serve(ctx context.Context) error {
 	followers.Go(func() { s.followHostState(ctx, s.control.network.Identity == config.PoolIdentity) })
 	s.runTimers(ctx)
 	followers.Wait()
-	_ = s.socketSwitch.Close() // No data can be lost.
 
 	drainDeadline := time.Now().Add(hub.MaxDrainTime)
 	s.connections.DrainAcceptQueue()
+	_ = s.socketSwitch.Close() // No data can be lost.
 	s.draining.Store(true)
 	drainer.Drain(s.connections.GetListener(), shutdownTimeout)
 	s.hub.DrainViewers(drainDeadline)

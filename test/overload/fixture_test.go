@@ -103,7 +103,13 @@ func (f *fixture) startGateways() {
 
 func (f *fixture) startChunkpay(namespace, format string, arguments ...any) *exec.Cmd {
 	line := fmt.Sprintf(format, arguments...)
-	return f.startProcess(namespace, strings.Fields(line)[0], fmt.Sprintf("%s %s --dir %s", *executable, line, f.getClusterDirectory()))
+	name := strings.Fields(line)[0]
+	line = fmt.Sprintf("%s %s --dir %s", *executable, line, f.getClusterDirectory())
+	if name == "gateway" {
+		// A gateway has only the capability that its systemd unit grants.
+		line = "setpriv --bounding-set -all,+net_bind_service --inh-caps -all " + line
+	}
+	return f.startProcess(namespace, name, line)
 }
 
 // startProcess starts a process group that ends with the test.

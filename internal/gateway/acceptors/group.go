@@ -11,7 +11,9 @@ import (
 // Group is the supervisor's part: it owns the socket and the shared memory.
 type Group struct {
 	socket, memory *os.File
-	election       *election
+	// sink is nil if the system cannot drop SYNs.
+	sink     *os.File
+	election *election
 }
 
 // NewGroup closes listener, whose socket keeps listening until StopListening.
@@ -25,12 +27,13 @@ func NewGroup(listener *net.TCPListener, processCount int) (*Group, error) {
 		g.Close()
 		return nil, err
 	}
+	g.sink = openSinkFile(g.socket)
 	g.election.processCount.Store(int64(processCount))
 	return g, nil
 }
 
 // ListFiles returns the exec.Cmd.ExtraFiles of a process that calls Join.
-func (g *Group) ListFiles() []*os.File { return []*os.File{g.socket, g.memory} }
+func (g *Group) ListFiles() []*os.File { return []*os.File{g.socket, g.memory, g.sink} }
 
 // IsLive reports whether the process at index has recently called Member.Review.
 func (g *Group) IsLive(index int) bool { return g.election.processes[index].isLive(readHostClock()) }
@@ -42,11 +45,11 @@ func (g *Group) RecordExit(index int) { g.election.processes[index].expiresAt.St
 // processes first get a moment to accept those that are established.
 func (g *Group) StopListening() error {
 	admission.DrainAcceptQueue(g.socket)
-	return stopListening(g.socket)
+	return stopListening(g.socket, g.sink)
 }
 
 // Close releases the files of g.
 func (g *Group) Close() {
-	// No data can be lost, and either file may be nil.
-	_, _ = g.socket.Close(), g.memory.Close()
+	// No data can be lost, and each file may be nil.
+	_, _, _ = g.sink.Close(), g.socket.Close(), g.memory.Close()
 }

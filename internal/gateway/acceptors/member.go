@@ -8,7 +8,10 @@ import (
 )
 
 // These descriptors hold Group.ListFiles in a child process.
-const inheritedSocketFD, inheritedMemoryFD = 3, 4
+const inheritedSocketFD, inheritedMemoryFD, inheritedSinkFD = 3, 4, 5
+
+// noSinkFD takes the place of the sink on a system that cannot drop SYNs.
+const noSinkFD = -1
 
 // Member is one process of a Group. As a net.Listener, it returns connections only while
 // the process is elected. Its methods are safe for concurrent use.
@@ -17,10 +20,10 @@ type Member struct {
 	// argument. It must be set before the first Review.
 	WrapListener func(*net.TCPListener) (net.Listener, error)
 
-	election           *election
-	index              int
-	socketFD, memoryFD int
-	address            net.Addr
+	election                   *election
+	index                      int
+	socketFD, memoryFD, sinkFD int
+	address                    net.Addr
 
 	mutex   sync.Mutex
 	changed sync.Cond
@@ -31,9 +34,11 @@ type Member struct {
 }
 
 // Join returns the Member at index of the Group that has started this process.
-func Join(index int) (*Member, error) { return newMember(inheritedSocketFD, inheritedMemoryFD, index) }
+func Join(index int) (*Member, error) {
+	return newMember(inheritedSocketFD, inheritedMemoryFD, findInheritedSink(), index)
+}
 
-func newMember(socketFD, memoryFD, index int) (*Member, error) {
+func newMember(socketFD, memoryFD, sinkFD, index int) (*Member, error) {
 	shared, err := mapElection(memoryFD)
 	if err != nil {
 		return nil, err
@@ -42,7 +47,7 @@ func newMember(socketFD, memoryFD, index int) (*Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Member{election: shared, index: index, socketFD: socketFD, memoryFD: memoryFD, address: listener.Addr()}
+	m := &Member{election: shared, index: index, socketFD: socketFD, memoryFD: memoryFD, sinkFD: sinkFD, address: listener.Addr()}
 	m.changed.L = &m.mutex
 	return m, listener.Close()
 }

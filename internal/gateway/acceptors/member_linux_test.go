@@ -17,7 +17,7 @@ func TestSuccessorAcceptsTheConnectionsThatItsPredecessorLeft(t *testing.T) {
 	defer group.Close()
 	var members []*Member
 	for index := range 2 {
-		member := testutil.Must(newMember(testutil.Must(unix.Dup(int(group.socket.Fd()))), int(group.memory.Fd()), index))
+		member := testutil.Must(newMember(testutil.Must(unix.Dup(int(group.socket.Fd()))), int(group.memory.Fd()), int(group.sink.Fd()), index))
 		member.WrapListener = func(socket *net.TCPListener) (net.Listener, error) { return socket, nil }
 		t.Cleanup(func() { member.Close() })
 		members = append(members, member)

@@ -77,12 +77,4 @@ func openListener(socketFD int) (*net.TCPListener, error) {
 	return listener.(*net.TCPListener), nil
 }
 
-func stopListening(socket *os.File) error {
-	// ENOTCONN says that a Switch has already stopped it.
-	if err := unix.Shutdown(int(socket.Fd()), unix.SHUT_RD); !errors.Is(err, unix.ENOTCONN) {
-		return err
-	}
-	return nil
-}
-
 func closeDescriptor(fd int) error { return unix.Close(fd) }

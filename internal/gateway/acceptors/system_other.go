@@ -16,5 +16,7 @@ func createElection() (*os.File, *election, error)         { return nil, nil, er
 func mapElection(int) (*election, error)                   { return nil, errUnsupported }
 func duplicateListener(*net.TCPListener) (*os.File, error) { return nil, errUnsupported }
 func openListener(int) (*net.TCPListener, error)           { return nil, errUnsupported }
-func stopListening(*os.File) error                         { return errUnsupported }
+func openSinkFile(*os.File) *os.File                       { return nil }
+func findInheritedSink() int                               { return noSinkFD }
+func stopListening(_, _ *os.File) error                    { return errUnsupported }
 func closeDescriptor(int) error                            { return errUnsupported }

@@ -35,10 +35,4 @@ func DrainAcceptQueue(listener syscall.Conn) {
 }
 
 // isFilterLocked reports whether DrainAcceptQueue has been called for the socket, in any process.
-func isFilterLocked(socket syscall.RawConn) (isLocked bool) {
-	_ = socket.Control(func(fd uintptr) {
-		value, _ := unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_LOCK_FILTER) // A failure returns 0.
-		isLocked = value != 0
-	})
-	return isLocked
-}
+func isFilterLocked(listenerFD int) bool { return hasSocketOption(listenerFD, unix.SO_LOCK_FILTER) }

@@ -1,14 +1,22 @@
 package admission
 
 import (
+	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
+	"os"
+	"os/exec"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 )
@@ -32,6 +40,10 @@ func listenOnHost(t *testing.T, host string) *net.TCPListener {
 	}
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { listener.Close() })
+	testutil.RequireNoError(t, testutil.Must(listener.(*net.TCPListener).SyscallConn()).Control(func(fd uintptr) {
+		sinkFD := testutil.Must(OpenSink(int(fd)))
+		t.Cleanup(func() { unix.Close(sinkFD) })
+	}))
 	return listener.(*net.TCPListener)
 }
 
@@ -81,5 +93,41 @@ func TestSYNFilterPassesItsShareAndAllOtherPackets(t *testing.T) {
 	testutil.RequireNoError(t, FilterSYNs(listener, 1, nil))
 	for range 20 {
 		testutil.RequireEqual(t, "accepted without the filter", isSYNAccepted(listener), true)
+	}
+}
+
+func TestSYNFilterCoversBothFamiliesOfAWildcardListener(t *testing.T) {
+	t.Parallel()
+	listener := listenOnHost(t, "::")
+	port := strconv.Itoa(listener.Addr().(*net.TCPAddr).Port)
+	for _, share := range []float64{0, 1} {
+		testutil.RequireNoError(t, FilterSYNs(listener, share, nil))
+		for _, host := range []string{"127.0.0.1", "::1"} {
+			socket, err := net.DialTimeout("tcp", net.JoinHostPort(host, port), 900*time.Millisecond)
+			if err == nil {
+				socket.Close()
+			}
+			testutil.RequireEqual(t, fmt.Sprint("timeout from ", host, " with the share ", share), os.IsTimeout(err), share == 0)
+		}
+	}
+}
+
+func TestSinkLetsNoOtherServerBindThePort(t *testing.T) {
+	t.Parallel()
+	if _, err := net.Listen("tcp", listenOnHost(t, "127.0.0.1").Addr().String()); !errors.Is(err, unix.EADDRINUSE) {
+		t.Errorf("a second listener got %v, expected %v", err, unix.EADDRINUSE)
+	}
+}
+
+// The systemd unit and the chart run a gateway without privileges, whereas root may use every socket option.
+func TestUnprivilegedUserPassesTheSocketTests(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("the other tests already run without privileges")
+	}
+	t.Parallel()
+	command := exec.Command("/proc/self/exe", "-test.run", "^Test(SYNFilter|Sink|Drain)", "-test.v")
+	command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 65532, Gid: 65532}}
+	if output, err := command.CombinedOutput(); err != nil || !strings.Contains(string(output), "--- PASS: TestSYNFilterPassesItsShare") {
+		t.Errorf("the tests of user 65532 ended with %v:\n%s", err, output)
 	}
 }

@@ -29,6 +29,8 @@ type admissionControl struct {
 	admittedCount, handshakeCount, busyHandshakeCount atomic.Int64
 	// handshakeRate is the handshakeCount of the last second.
 	handshakeRate atomic.Int64
+	// lacksFilter is set while the kernel does not apply the share. Direct connections then wait in the admissionQueue.
+	lacksFilter atomic.Bool
 }
 
 func (a *admissionControl) getShare() float64 {
@@ -46,10 +48,19 @@ func (a *admissionControl) getHandshakeTimeout() time.Duration {
 
 // setShare admits that share of new connections from now on.
 func (a *admissionControl) setShare(share float64) error {
-	if bits := math.Float64bits(1 - share); a.droppedShareBits.Swap(bits) == bits {
+	// An unchanged share below 1 is applied again, since a pause of the listener removes its filter.
+	if previousBits := a.droppedShareBits.Swap(math.Float64bits(1 - share)); previousBits == 0 && share == 1 {
 		return nil
 	}
-	return a.applyShare(share)
+	return a.recordFilterResult(a.applyShare(share))
+}
+
+// recordFilterResult sets lacksFilter, and returns err unless the previous attempt has failed too.
+func (a *admissionControl) recordFilterResult(err error) error {
+	if a.lacksFilter.Swap(err != nil) {
+		return nil
+	}
+	return err
 }
 
 // AdjustAdmission is called once in SweepPeriod.
@@ -91,5 +102,7 @@ func (s *Server) adjustHostAdmission(sample admission.Sample) error {
 	s.ReviewElection()
 	// An unchanged share is attached again, since a process that has ended may have left another.
 	share := 1 - s.member.GetHostLoad().DroppedShare
-	return s.member.ConfigureSocket(func(socket syscall.Conn) error { return admission.FilterSYNs(socket, share, s.listener.trustedProxies) })
+	return a.recordFilterResult(s.member.ConfigureSocket(func(socket syscall.Conn) error {
+		return admission.FilterSYNs(socket, share, s.listener.trustedProxies)
+	}))
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/gateway/admission"
 	"github.com/novellastream/chunkpay/internal/gateway/gatewaytest"
 	"github.com/novellastream/chunkpay/internal/gateway/telemetry"
 )
@@ -50,4 +51,21 @@ func TestThrottlingDelaysProxiedViewersButNoHealthCheck(t *testing.T) {
 	for range 3 {
 		(<-served).Close()
 	}
+}
+
+func TestDirectViewersWaitIfTheKernelCannotDropSYNs(t *testing.T) {
+	t.Parallel()
+	listener, served := gatewaytest.ListenOnLoopback(t), make(chan *acceptedConn, 1)
+	limited := newLimitListener(listener, 100, telemetry.NewMetrics(prometheus.NewRegistry()), func(c *acceptedConn) { served <- c })
+	// The listener has no sink.
+	limited.admission.applyShare = func(share float64) error { return admission.FilterSYNs(listener, share, nil) }
+	testutil.RequireEqual(t, "the first failure is reported", limited.admission.setShare(0) != nil, true)
+	testutil.RequireNoError(t, limited.admission.setShare(0))
+
+	defer testutil.Must(net.Dial("tcp", listener.Addr().String())).Close()
+	limited.admitConnection(testutil.Must(listener.Accept()))
+	testutil.RequireEqual(t, "admitted percent", limited.admission.getPercent(), 0)
+	testutil.RequireEqual(t, "admitted viewers", limited.admission.admittedCount.Load(), 0)
+	testutil.RequireNoError(t, limited.admission.setShare(1))
+	(<-served).Close()
 }

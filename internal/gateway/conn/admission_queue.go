@@ -11,8 +11,8 @@ import (
 // admissionInterval is the time between two batches from an admissionQueue.
 const admissionInterval = 100 * time.Millisecond
 
-// admissionQueue applies the admitted share to viewers whose SYN a proxy has accepted. A waiting
-// connection costs no packet and no CPU, whereas a refused one would spend its packets again.
+// admissionQueue applies the admitted share to viewers whose SYN a proxy has accepted, or that no SYN filter has seen.
+// A waiting connection costs no packet and no CPU, whereas a refused one would spend its packets again.
 // Each second admits the share of those that wait. It is safe for concurrent use.
 type admissionQueue struct {
 	getShare      func() float64

@@ -147,7 +147,7 @@ func (l *limitListener) admitConnection(connection net.Conn) {
 	c := newAcceptedConn(connection, l, source)
 	c.isFromProxy = containsAddress(l.trustedProxies, address)
 	c.mayHaveProxyHeader = c.isFromProxy
-	if l.isPrivateViewer(c) {
+	if l.isPrivateViewer(c) || !c.isFromProxy && l.admission.lacksFilter.Load() {
 		l.proxiedQueue.enqueue(c)
 		return
 	}
