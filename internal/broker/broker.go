@@ -63,6 +63,16 @@ type Options struct {
 	LogOutput *logwriter.Writer
 	// ReadClock returns the wall time of the host. The default is time.Now.
 	ReadClock func() time.Time
+	// Network, if not nil, replaces TCP.
+	Network Network
+	// ObserveShards, if not nil, receives the broker's copies of the shards before any entry is applied.
+	ObserveShards func([]*shardstate.Shard)
+}
+
+// Network carries the connections of a broker.
+type Network interface {
+	Listen(network, address string) (net.Listener, error)
+	DialContext(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // broker is the state of one broker process.
@@ -134,12 +144,19 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", self.ListenAddress())
+	listen := net.Listen
+	if options.Network != nil {
+		listen, b.network.Dialer = options.Network.Listen, options.Network
+	}
+	if options.ObserveShards != nil {
+		options.ObserveShards(b.shards)
+	}
+	listener, err := listen("tcp", self.ListenAddress())
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
-	adminListener, err := net.Listen("tcp", self.AdminListenAddress())
+	adminListener, err := listen("tcp", self.AdminListenAddress())
 	if err != nil {
 		return err
 	}

@@ -30,6 +30,8 @@ const handshakeTimeout = 10 * time.Second
 // Network makes the mutual-TLS connections of one node.
 type Network struct {
 	Identity config.Identity
+	// Dialer opens the socket of each connection to a broker.
+	Dialer proxy.ContextDialer
 	// WrapSocket, if set, replaces the socket of each connection to a broker before its handshake.
 	WrapSocket func(net.Conn) net.Conn
 	// ReadClock, if set, replaces the local clock in the verification of certificates.
@@ -40,7 +42,6 @@ type Network struct {
 	usesFallbackClock *atomic.Bool
 
 	tls                           *reload.Value[*tls.Config]
-	dialer                        proxy.ContextDialer
 	getRestore, getRestoreForDial func() config.Restore
 	addresses                     *addressSelector
 }
@@ -71,7 +72,7 @@ func LoadNetwork(cluster *config.Cluster, identity config.Identity) (*Network, e
 	}
 	getRestore, getRestoreForDial := followRestore(cluster, identity)
 	network := &Network{
-		Identity: identity, tls: settings, dialer: new(resolve.Dialer), getRestore: getRestore, getRestoreForDial: getRestoreForDial,
+		Identity: identity, tls: settings, Dialer: new(resolve.Dialer), getRestore: getRestore, getRestoreForDial: getRestoreForDial,
 		addresses: &addressSelector{prefersReplicated: map[uint16]bool{}}, usesFallbackClock: new(atomic.Bool),
 	}
 	if address := os.Getenv(ProxyVariable); address != "" {
@@ -79,7 +80,7 @@ func LoadNetwork(cluster *config.Cluster, identity config.Identity) (*Network, e
 		if err != nil {
 			return nil, fmt.Errorf("%s=%s: %w", ProxyVariable, address, err)
 		}
-		network.dialer = dialer.(proxy.ContextDialer)
+		network.Dialer = dialer.(proxy.ContextDialer)
 	}
 	return network, nil
 }
@@ -93,7 +94,7 @@ func (n *Network) DialBroker(ctx context.Context, broker config.Node, protocol s
 			n.addresses.recordFailure(broker, address)
 		}
 	}()
-	raw, err := n.dialer.DialContext(ctx, "tcp", address)
+	raw, err := n.Dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("connect to %v: %w", identity, err)
 	}
