@@ -1,11 +1,9 @@
 package ledger
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -108,20 +106,18 @@ func TestChainOfDisksThatAreRolledBackWithTheirClocksIsLost(t *testing.T) {
 	d.upgradeShards()
 	disk := encodeSnapshot(t, d.shards[0].Snapshot())
 	d.resumeAfterPause(time.Minute)
-	d.openChain(payee, 8)
+	archived := d.openChain(payee, 8)
 	backup := encodeSnapshot(t, d.shards[0].Snapshot())
 	restoreShard(t, d.shards[0], disk)
 	d.now = d.now.Add(-time.Minute)
 	lost := d.startDevice(payer).openChain(payee, 64)
 
 	restoreShard(t, d.shards[0], backup)
-	d.applyBatch(0, func(b *Batch) { b.Append(&op.StartGeneration{Generation: 1, IsConsistent: true}) })
+	d.restoreFromSnapshots(d.encodeShards()...)
+	expectEqual(t, "credit of the lost chain", d.submitTerms(lost, 64, true), Credit{Code: protocol.CodeChainLost})
+	expectEqual(t, "tokens of the archived chain", d.submitTerms(archived, 8, true).TokenCount, 8)
 	d.drainOutboxes()
-	var violation error
-	if credit := d.redeemChain(lost, 64, true); credit.TokenCount > 0 {
-		violation = fmt.Errorf("a chain without escrow is credited with %d tokens", credit.TokenCount)
-	}
-	testutil.ExpectBug(t, "K265", violation)
+	expectEqual(t, "write-off", d.expectBalanced().RestoreWriteOff, 0)
 }
 
 // The first skipped numbers share a block with a redeemed chain, and no chain after them is redeemed.
