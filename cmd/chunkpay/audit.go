@@ -53,7 +53,11 @@ func auditOffline(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	return printAudit(command, audit, &audit.AuditResult, fmt.Sprintf("recomputed from %d events, across %d gaps", audit.EventCount, audit.GapCount))
+	evidence := fmt.Sprintf("recomputed from %d events, across %d gaps", audit.EventCount, audit.GapCount)
+	if !audit.HasComparedShards {
+		evidence += ".\nEach shard was checked only by itself, because the backup has not reached one point in time on all shards since its last snapshot"
+	}
+	return printAudit(command, audit, &audit.AuditResult, evidence)
 }
 
 // printAudit prints audit, which embeds result, and returns an error unless it is balanced.

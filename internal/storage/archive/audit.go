@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/ledger"
@@ -27,6 +26,8 @@ type Audit struct {
 	// GapCount is the number of times that balances were taken from a snapshot,
 	// because the archive lacks the entries before it.
 	GapCount int `json:"gap_count"`
+	// HasComparedShards is false if the archive has no consistent cut, so that each shard was checked only by itself.
+	HasComparedShards bool `json:"has_compared_shards"`
 }
 
 // shardAuditor computes one shard's balances from its events alone.
@@ -38,10 +39,9 @@ type shardAuditor struct {
 	gapCount   int
 }
 
-// Audit replays the whole archive up to its last consistent cut. It recomputes
-// every balance from the events, checks after each event that none is negative,
-// compares them with the ledger's accounts, and checks conservation exactly.
-// Every damaged or missing file is a violation.
+// Audit replays the whole archive. It recomputes every balance from the events, checks after each event that none
+// is negative, compares them with the ledger's accounts, and checks conservation exactly at the last consistent cut.
+// Every damaged or missing file is a violation, so [Writer.Restore] accepts an archive that is balanced.
 func (a *Archive) Audit(ctx context.Context) (*Audit, error) {
 	replayers := a.newReplayers(acceptNone)
 	auditors := make([]*shardAuditor, len(replayers))
@@ -54,19 +54,23 @@ func (a *Archive) Audit(ctx context.Context) (*Audit, error) {
 	if err := advanceToCut(ctx, replayers); err != nil {
 		return nil, err
 	}
-	audit := &Audit{AuditResult: auditShards(replayers)}
-	var comparisons sync.WaitGroup
-	for id, auditor := range auditors {
-		comparisons.Go(func() {
-			snapshot := replayers[id].state.Snapshot()
-			defer snapshot.Release()
-			auditor.compareBalances(snapshot)
-			for _, err := range replayers[id].verifyRemainingFiles() {
-				auditor.violations = append(auditor.violations, err.Error())
-			}
-		})
+	audit := &Audit{HasComparedShards: a.hasConsistentCut(replayers)}
+	if audit.HasComparedShards {
+		audit.AuditResult = auditShards(replayers)
 	}
-	comparisons.Wait()
+	_ = forEachShard(replayers, func(r *replayer) error { // cannot fail
+		auditors[r.archive.id].checkRemainder(ctx, r)
+		return nil
+	})
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	atEnds := ledger.AuditEachShard(collectReports(replayers))
+	if !audit.HasComparedShards {
+		audit.AuditResult = atEnds
+	} else if audit.Balanced {
+		audit.Violations = atEnds.Violations
+	}
 	for _, auditor := range auditors {
 		audit.Violations = append(audit.Violations, auditor.violations...)
 		audit.EventCount += auditor.eventCount
@@ -79,12 +83,53 @@ func (a *Archive) Audit(ctx context.Context) (*Audit, error) {
 	return audit, nil
 }
 
-// verifyRemainingFiles reads what a replay up to the cut has not, and returns all damage.
+// hasConsistentCut reports whether advanceToCut has reached one with replayers. A snapshot may depend on entries of
+// other shards, which the archive has only after the next complete fetch, and only if no damage ends their replay.
+func (a *Archive) hasConsistentCut(replayers []*replayer) bool {
+	return !a.manifest.Incomplete && !slices.ContainsFunc(replayers, func(r *replayer) bool {
+		// A running backup may have added a timeline since the manifest was read.
+		ends := a.manifest.ShardEnds
+		return len(r.damage) > 0 || ends != nil && len(*ends) == len(replayers) && r.cursor.Timeline > (*ends)[r.archive.id].Timeline
+	})
+}
+
+// checkRemainder advances r from the cut to its end, compares the balances there, and reads all other files.
+func (a *shardAuditor) checkRemainder(ctx context.Context, r *replayer) {
+	replayErr := r.advance(ctx, nil)
+	snapshot := r.state.Snapshot()
+	defer snapshot.Release()
+	a.compareBalances(snapshot)
+	for _, err := range slices.Concat(r.verifyRemainingFiles(), appendError(r.archive.verifyRestoredHistory(ctx), replayErr)) {
+		a.violations = append(a.violations, err.Error())
+	}
+}
+
+// verifyRestoredHistory returns the damage of the history files that a restore needs and the catalog does not list. The
+// backup lists a downloaded snapshot at once, and fetches the files of its gap later.
+func (s *shardArchive) verifyRestoredHistory(ctx context.Context) (damage []error) {
+	r := s.newReplayer(acceptAny)
+	isChecked := map[history.Segment]bool{}
+	for _, segment := range s.getCatalog().listSegments() {
+		isChecked[segment] = true
+	}
+	// A restore derives the files of the segments that its replay closes.
+	r.recorder.OnClose = func(closed *history.ClosedSegment) { isChecked[closed.Segment] = true }
+	_ = r.advance(ctx, nil) // The replay of the audit has met the same error.
+	r.adoptArchivedSegments()
+	for _, segment := range r.recorder.GetCatalog().Closed {
+		if isChecked[segment] {
+			continue
+		}
+		if _, err := s.store.Read(segment); err != nil {
+			damage = append(damage, fmt.Errorf("%w; if the backup has just crossed a gap, use the archive once its /readyz succeeds", err))
+		}
+	}
+	return damage
+}
+
+// verifyRemainingFiles reads what a replay to the end has not, and returns all damage.
 func (r *replayer) verifyRemainingFiles() []error {
 	s := r.archive
-	r.recorder.SetObserver(nil)
-	r.onGap = nil
-	replayErr := r.advance(context.Background(), nil)
 	for _, file := range s.listSnapshots() {
 		verify := func(io.Reader) error { return nil }
 		if file.Checksum == 0 {
@@ -101,7 +146,7 @@ func (r *replayer) verifyRemainingFiles() []error {
 	})
 	_, notesErr := s.readOpenNotes()
 	_, namesErr := s.readNames()
-	return slices.Concat(appendError(r.damage, replayErr, s.catalogErr, notesErr, namesErr), s.verifyRecentNotes(),
+	return slices.Concat(appendError(r.damage, s.catalogErr, notesErr, namesErr), s.verifyRecentNotes(),
 		s.verifyDiscardedNotes(fileChecker{}), s.verifyHistory(func(history.Segment) bool { return true }))
 }
 
@@ -123,13 +168,19 @@ func (s *shardArchive) isStillListed(file snapshotFile) bool {
 }
 
 func auditShards(replayers []*replayer) ledger.AuditResult {
-	var reports []ledger.Report
-	for _, r := range replayers {
-		snapshot := r.recorder.Snapshot()
-		reports = append(reports, snapshot.Report())
-		snapshot.Release()
-	}
+	reports := collectReports(replayers)
 	return ledger.Audit(reports, reports)
+}
+
+func collectReports(replayers []*replayer) []ledger.Report {
+	reports := make([]ledger.Report, len(replayers))
+	_ = forEachShard(replayers, func(r *replayer) error { // cannot fail
+		snapshot := r.recorder.Snapshot()
+		defer snapshot.Release()
+		reports[r.archive.id] = snapshot.Report()
+		return nil
+	})
+	return reports
 }
 
 func (a *shardAuditor) applyEvent(event *ledger.Event) {
