@@ -40,7 +40,11 @@ func openArchive(command *cobra.Command) (*archive.Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	return archive.Open(getArchiveDirectory(command), settings.ID)
+	stored, err := archive.Open(getArchiveDirectory(command), settings.ID)
+	if err != nil {
+		return nil, err
+	}
+	return stored, stored.CheckShardCount(settings.ShardCount)
 }
 
 // updateArchive calls update with the archive locked for writing.

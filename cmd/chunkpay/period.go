@@ -109,11 +109,7 @@ func newPeriodExportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		settings, err := loadCluster(command)
-		if err != nil {
-			return err
-		}
-		credits, err := client.ListBillCredits(command.Context(), period, settings.ShardCount)
+		credits, err := client.ListBillCredits(command.Context(), period)
 		if err != nil {
 			return err
 		}

@@ -13,7 +13,10 @@ const (
 	PathShards = "/v1/shards/"
 	// HeaderPosition holds the position of the shard, if the broker leads it.
 	HeaderPosition = "Chunkpay-Position"
-	positionFormat = "%d-%d-%016x"
+	// HeaderShardCount holds the shard_count of a caller. One that reads shard after shard would miss some with a
+	// lower count, so a broker refuses a request for one shard if its own count differs.
+	HeaderShardCount = "Chunkpay-Shard-Count"
+	positionFormat   = "%d-%d-%016x"
 
 	// SnapshotTimeout covers the whole transfer of a snapshot or a history file.
 	SnapshotTimeout = 10 * time.Minute

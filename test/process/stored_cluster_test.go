@@ -60,7 +60,7 @@ func (h *harness) readContent(subjects []string) (content ledgerContent) {
 	}
 	audit, auditErr := h.admin.RunAudit(h.ctx)
 	period, periodErr := h.admin.GetPeriod(h.ctx, 1)
-	credits, creditsErr := h.admin.ListBillCredits(h.ctx, 1, h.Config.ShardCount)
+	credits, creditsErr := h.admin.ListBillCredits(h.ctx, 1)
 	testutil.RequireNoError(h.t, errors.Join(auditErr, periodErr, creditsErr))
 	testutil.RequireEqual(h.t, "audit is balanced", audit.Balanced, true)
 	content.Totals, content.Period, content.BillCredits = audit.Totals, *period, credits

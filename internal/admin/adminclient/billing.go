@@ -24,11 +24,11 @@ func (c *Client) GetPeriod(ctx context.Context, period uint32) (*admin.PeriodRep
 
 // ListBillCredits returns all bill credits of a closed period, in the
 // same order on every call.
-func (c *Client) ListBillCredits(ctx context.Context, period uint32, shardCount uint16) ([]ledger.BillCredit, error) {
+func (c *Client) ListBillCredits(ctx context.Context, period uint32) ([]ledger.BillCredit, error) {
 	if _, err := c.GetPeriod(ctx, period); err != nil {
 		return nil, err
 	}
-	credits := make([][]ledger.BillCredit, shardCount)
+	credits := make([][]ledger.BillCredit, c.shardCount)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(bulkConcurrency)
 	for shard := range credits {

@@ -62,8 +62,9 @@ type Client struct {
 	// a broker has ever accepted a connection of the Client.
 	FirstContactTimeout time.Duration
 
-	addresses []string
-	restore   config.Restore
+	addresses  []string
+	shardCount uint16
+	restore    config.Restore
 	// directory has the configuration file.
 	directory string
 	getToken  func() (string, error)
@@ -99,6 +100,7 @@ func New(cluster *config.Cluster, token string) (*Client, error) {
 			DisableKeepAlives: true,
 		},
 	}}
+	client.shardCount = cluster.ShardCount
 	for _, broker := range cluster.Brokers {
 		client.addresses = append(client.addresses, broker.AdminAddress)
 	}
@@ -137,6 +139,7 @@ func (c *Client) buildRequest(ctx context.Context, method, target string, body i
 	request, err := http.NewRequestWithContext(ctx, method, target, body)
 	if err == nil {
 		request.Header.Set("Authorization", "Bearer "+token)
+		request.Header.Set(admin.HeaderShardCount, strconv.Itoa(int(c.shardCount)))
 	}
 	return request, err
 }

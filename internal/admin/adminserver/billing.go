@@ -96,7 +96,7 @@ func (s *Server) buildPeriodReport(ctx context.Context, period uint32) (*admin.P
 func (s *Server) handleBillCredits(request *http.Request, _ *writeLog) (any, *protocol.Error) {
 	period, periodFailure := parseNumber("period", request.PathValue("period"), 1)
 	offset, offsetFailure := parseNumber("offset", cmp.Or(request.FormValue("offset"), "0"), 0)
-	shard, shardFailure := s.parseShard(request.FormValue("shard"))
+	shard, shardFailure := s.parseShard(request, request.FormValue("shard"))
 	if failure := cmp.Or(periodFailure, offsetFailure, shardFailure); failure != nil {
 		return nil, failure
 	}

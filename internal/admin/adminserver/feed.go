@@ -50,7 +50,7 @@ func (s *Server) addFeed() {
 			var shard uint16
 			_, failure := s.authorize(request, []auth.Role{auth.RoleBackup, auth.RoleBilling, auth.RoleOperator})
 			if failure == nil {
-				shard, failure = s.parseShard(request.PathValue("shard"))
+				shard, failure = s.parseShard(request, request.PathValue("shard"))
 			}
 			if failure == nil {
 				failure = serve(writer, request, shard)
@@ -62,9 +62,14 @@ func (s *Server) addFeed() {
 	}
 }
 
-func (s *Server) parseShard(text string) (uint16, *protocol.Error) {
+// parseShard parses text, which request names, and checks the request's admin.HeaderShardCount.
+func (s *Server) parseShard(request *http.Request, text string) (uint16, *protocol.Error) {
+	count := s.options.Cluster.ShardCount
+	if callerCount := request.Header.Get(admin.HeaderShardCount); callerCount != "" && callerCount != strconv.Itoa(int(count)) {
+		return 0, protocol.Errorf(protocol.CodeInvalidArgument, "shard_count is %s in the caller's configuration, but the cluster has %d shards", callerCount, count)
+	}
 	shard, err := strconv.ParseUint(text, 10, 16)
-	if count := s.options.Cluster.ShardCount; err != nil || uint16(shard) >= count {
+	if err != nil || uint16(shard) >= count {
 		return 0, protocol.Errorf(protocol.CodeInvalidArgument, "shard %q is not between 0 and %d", text, count-1)
 	}
 	return uint16(shard), nil

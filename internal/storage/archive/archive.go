@@ -177,14 +177,16 @@ func OpenWriter(directory, clusterID string, shardCount uint16) (*Writer, error)
 	if locked, err := lock.TryLock(); !locked {
 		return nil, fmt.Errorf("lock %s: %w", directory, cmp.Or(err, ErrLocked))
 	}
-	path := filepath.Join(directory, manifestName)
-	_, err := os.Stat(path)
+	_, err := os.Stat(filepath.Join(directory, manifestName))
 	if errors.Is(err, fs.ErrNotExist) {
-		err = writeCheckedFile(path, manifest{ClusterID: clusterID, ShardCount: shardCount, AwaitsFirstFetch: true})
+		err = createManifest(directory, clusterID, shardCount)
 	}
 	w := &Writer{lock: lock, Logger: slog.Default()}
 	if err == nil {
 		w.Archive, err = loadArchive(directory, clusterID)
+	}
+	if err == nil {
+		err = w.CheckShardCount(shardCount)
 	}
 	if err != nil {
 		return nil, errors.Join(err, lock.Close())

@@ -75,7 +75,7 @@ type shardArchive struct {
 }
 
 func newShardArchive(archiveDirectory string, id uint16, content *manifest) *shardArchive {
-	directory := filepath.Join(archiveDirectory, fmt.Sprintf("shard-%04d", id))
+	directory := filepath.Join(archiveDirectory, fmt.Sprintf(shardNameFormat, id))
 	return &shardArchive{
 		id: id, shardCount: content.ShardCount, manifest: *content, directory: directory,
 		store:          history.Store{Directory: filepath.Join(directory, historyDirectoryName)},
