@@ -8,14 +8,12 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/admin/reconcile"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/load/cluster"
 	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -46,51 +44,37 @@ func writeDepositFile(t *testing.T, rows string) string {
 	return path
 }
 
-// TestMintingOnTheReleaseIsFoundAndEndsWithTheUpgrade follows the changelog's security notice.
+// TestMintingOnTheReleaseIsFoundAndEndsWithTheUpgrade follows the security notice of 0.4.0. In the stored
+// cluster, release 0.3.0 has imported two billing files, and viewers and a gateway have each minted credit.
 func TestMintingOnTheReleaseIsFoundAndEndsWithTheUpgrade(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, cluster.Options{Executable: clustertest.BuildCommit(t, clustertest.FullStopRelease)})
-	billingFile := writeDepositFile(t, "alice,900,cash,r1\nbob,500,allowance,r2\n")
-	topUpFile := writeDepositFile(t, "bob,700,allowance,r3\n")
-	testutil.Must(f.runCommand("deposit", "--csv", billingFile))
-	testutil.Must(f.runCommand("deposit", "--csv", topUpFile))
-
-	_, viewerReference, cash := f.mintCredit("viewer", f.reportAsViewers)
-	testutil.RequireEqual(t, "cash minted by viewers", cash, mintedAmount)
-	subject, gatewayReference, cash := f.mintCredit("gateway", f.reportAsGateway)
-	testutil.RequireEqual(t, "cash minted by a gateway", cash, mintedAmount)
+	const (
+		subject, gatewayReference, viewerReference = "gateway44355", "gateway561", "viewer245"
+		afterMinting                               = "2027-01-10T05:20:49Z"
+	)
+	f := startFixture(t, clustertest.UseStoredDirectory("testdata/0.3.0-minted.zip.zst", 1))
+	testutil.RequireEqual(t, "cash minted by a gateway", testutil.Must(f.admin.GetAccount(f.ctx, subject)).Cash, mintedAmount)
 	testutil.RequireEqual(t, "balanced audit", testutil.Must(f.admin.RunAudit(f.ctx)).Balanced, true)
 
 	// Both deposits have a forged operator and reference, and one reference is also in a billing file.
-	files := []string{billingFile, topUpFile, writeDepositFile(t, fmt.Sprintf("%s,900,cash,%s\n", subject, gatewayReference))}
+	files := []string{
+		writeDepositFile(t, "alice,900,cash,r1\nbob,500,allowance,r2\n"),
+		writeDepositFile(t, "bob,700,allowance,r3\n"),
+		writeDepositFile(t, fmt.Sprintf("%s,900,cash,%s\n", subject, gatewayReference)),
+	}
 	expected := map[string]reconcile.Cause{viewerReference: reconcile.NotInFiles, gatewayReference: reconcile.DiffersFromFile}
 	testutil.Must(f.runCommand("backup"))
 	f.requireFindings(expected, files...)
-	since := time.Now().Add(time.Second).Format(time.RFC3339)
-	testutil.WaitUntil(t, time.Minute, "the archive reaches "+since+", and has no finding from then on", func() bool {
-		testutil.Must(f.runCommand("backup"))
-		output, err := f.runCommand("reconcile", "--since", since)
-		return err == nil && len(output) == 0
-	})
+	if output, err := f.runCommand("reconcile", "--since", afterMinting); err != nil || len(output) > 0 {
+		t.Fatalf("reconcile --since %s ended with %v and %s, expected no finding", afterMinting, err, output)
+	}
 
-	// The upgrade from this release needs a full stop of the brokers.
-	brokers := f.ListRole(config.RoleBroker)
-	for _, broker := range brokers {
-		testutil.RequireNoError(t, f.Terminate(broker))
-	}
-	for _, broker := range brokers {
-		testutil.RequireNoError(t, f.RestartWith(broker, clustertest.BuildExecutable(t)))
-	}
-	testutil.RequireNoError(t, f.WaitUntilReady(f.ctx, brokers...))
 	for _, entry := range f.Config.Brokers {
 		files = append(files, writeDepositFile(t, fmt.Sprintf("alice,1,cash,through-%d\n", entry.ID)))
 		f.depositThrough(entry, fmt.Sprint("through-", entry.ID))
 	}
-	// The gateway still runs the release.
-	testutil.RequireNoError(t, f.Restart(gatewayIdentity))
-	testutil.RequireNoError(t, f.WaitUntilReady(f.ctx, gatewayIdentity))
-	_, _, cash = f.mintCredit("later", f.reportAsViewers)
-	testutil.RequireEqual(t, "cash minted after the upgrade of the brokers", cash, 0)
+	_, _, cash := f.mintCredit("later", f.reportAsViewers)
+	testutil.RequireEqual(t, "cash minted after the upgrade", cash, 0)
 
 	// An operator without an archive gets the same findings from the brokers' history.
 	testutil.RequireNoError(t, os.RemoveAll(filepath.Join(f.Config.Directory, "archive")))

@@ -129,14 +129,8 @@ func TestMonthOfCorrectionsReconciles(t *testing.T) {
 func TestErasureRemovesANameThatTheReleaseStored(t *testing.T) {
 	t.Parallel()
 	const erased, kept = "erased@example.com", "kept@example.com"
-	release, current := clustertest.BuildCommit(t, clustertest.OldestRelease), clustertest.BuildExecutable(t)
-	h := startReleasedCluster(t, release)
-	for _, name := range []string{erased, kept} {
-		for _, line := range []string{"deposit " + name + " 900", "bill-amount " + name + " 500"} {
-			testutil.RequireNoError(t, runExecutable(release, h.Config.Directory, line))
-		}
-	}
-	h.restartAfterFullStop(current)
+	// Release 0.2.0 has given both names a deposit of 900 and a bill amount.
+	h, current := startStoredDirectory(t, "0.2.0-names"), clustertest.BuildExecutable(t)
 	h.requireOutput("erase "+erased, true, "erased on every broker")
 	for _, node := range h.Config.Brokers {
 		directory := h.Config.DataDirectory(node.ID)

@@ -32,11 +32,10 @@ func (h *harness) writeMonth(month, rowCount int) string {
 func TestReferencesOfTheReleaseDeduplicateFromDisk(t *testing.T) {
 	t.Parallel()
 	const rowCount = 35_000
-	release, current := clustertest.BuildCommit(t, clustertest.OldestRelease), clustertest.BuildExecutable(t)
-	h := startReleasedCluster(t, release)
+	// Release 0.2.0 has imported the first month.
+	h, current := startStoredDirectory(t, "0.2.0-references"), clustertest.BuildExecutable(t)
 	months := []string{h.writeMonth(1, rowCount), h.writeMonth(2, rowCount)}
-	testutil.RequireNoError(t, runExecutable(release, h.Config.Directory, "deposit --csv "+months[0]))
-	h.restartAfterFullStop(current)
+	testutil.RequireEqual(t, "stored cash", testutil.Must(h.admin.RunAudit(h.ctx)).Totals.Deposited.Cash, rowCount*10)
 	h.requireOutput("deposit --csv "+months[1], true, "")
 	requireNoSecondCredit := func() {
 		t.Helper()
@@ -60,6 +59,7 @@ func TestReferencesOfTheReleaseDeduplicateFromDisk(t *testing.T) {
 	h.applyToBrokers(h.Kill)
 	h.applyToBrokers(h.WipeDisk)
 	h.requireOutput("restore", true, "Restored")
+	h.followRestore()
 	testutil.RequireEqual(t, "presence of an index before the first start", len(h.listPaths("data/broker-1/references/index/*.sst")) > 0, true)
 	h.applyToBrokers(func(broker config.Identity) error { return h.RestartWith(broker, current) })
 	requireNoSecondCredit()
@@ -68,10 +68,8 @@ func TestReferencesOfTheReleaseDeduplicateFromDisk(t *testing.T) {
 
 func TestPaddedReferenceOfTheOldestReleaseConflictsWithItsNumber(t *testing.T) {
 	t.Parallel()
-	release := clustertest.BuildCommit(t, clustertest.OldestRelease)
-	h := startReleasedCluster(t, release)
-	testutil.RequireNoError(t, runExecutable(release, h.Config.Directory, "deposit alice 500 --reference 000123"))
-	h.restartAfterFullStop(clustertest.BuildExecutable(t))
+	// Release 0.2.0 has run "deposit alice 500 --reference 000123".
+	h := startStoredDirectory(t, "0.2.0-padded-reference")
 	h.waitForLatestVersion()
 	h.requireOutput("deposit alice 500 --reference 123", false, "conflict")
 	h.requireOutput("deposit alice 500 --reference 0123", false, "conflict")
@@ -83,12 +81,8 @@ func TestPaddedReferenceOfTheOldestReleaseConflictsWithItsNumber(t *testing.T) {
 func TestRepeatOfASecondSpellingOfTheOldestReleaseIsADuplicate(t *testing.T) {
 	t.Parallel()
 	const second = "deposit bob 200 --reference 127.0"
-	release := clustertest.BuildCommit(t, clustertest.OldestRelease)
-	h := startReleasedCluster(t, release)
-	for _, line := range []string{"deposit alice 100 --reference 127", second, "deposit bob 50 --reference 0127"} {
-		testutil.RequireNoError(t, runExecutable(release, h.Config.Directory, line))
-	}
-	h.restartAfterFullStop(clustertest.BuildExecutable(t))
+	// Release 0.2.0 has credited alice with reference 127, and then bob with 127.0 and with 0127.
+	h := startStoredDirectory(t, "0.2.0-second-spelling")
 	h.waitForLatestVersion()
 	for _, line := range []string{second, "deposit bob 50 --reference 0127", "deposit alice 100 --reference 127"} {
 		h.requireOutput(line, true, "nothing changed")

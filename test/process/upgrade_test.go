@@ -36,16 +36,9 @@ func (h *harness) restartInTurn(executable string, nodes []config.Identity) {
 	}
 }
 
-// restartAfterFullStop stops every node before it starts any with executable.
-func (h *harness) restartAfterFullStop(executable string) {
-	h.t.Helper()
-	for _, node := range slices.Backward(h.ListNodes()) {
-		testutil.RequireNoError(h.t, h.Terminate(node))
-	}
-	for _, node := range h.ListNodes() {
-		testutil.RequireNoError(h.t, h.RestartWith(node, executable))
-	}
-	testutil.RequireNoError(h.t, h.WaitUntilReady(h.ctx, h.ListNodes()...))
+// startStoredDirectory starts the current binary on a cluster directory that an earlier release wrote.
+func startStoredDirectory(t *testing.T, name string) *harness {
+	return startClusterWith(t, clustertest.UseStoredDirectory("testdata/"+name+".zip.zst", gatewayCount))
 }
 
 func runExecutable(executable, directory, line string) error {
@@ -237,12 +230,16 @@ func TestRollingUpgradeFromTheReleaseFailsNoRequest(t *testing.T) {
 
 func TestDataOfEarlierReleasesOpensAfterAFullStop(t *testing.T) {
 	t.Parallel()
-	for _, commit := range []string{clustertest.OldestRelease, clustertest.FullStopRelease} {
-		t.Run(commit, func(t *testing.T) {
+	// Each release has run the commands of startPopulatedCluster.
+	for _, name := range []string{"0.2.0-title", "0.3.0-title"} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			current := clustertest.BuildExecutable(t)
-			h := startPopulatedCluster(t, clustertest.BuildCommit(t, commit))
-			h.restartAfterFullStop(current)
+			h, current := startStoredDirectory(t, name), clustertest.BuildExecutable(t)
+			// The fixture has the signed manifest, and omits the segments because of their size.
+			for index := range segmentCount {
+				path := filepath.Join(h.Config.OriginDirectory(), "title", fmt.Sprint(index, ".ts"))
+				testutil.RequireNoError(t, os.WriteFile(path, []byte(generateSegment(index)), 0o644))
+			}
 			h.requireReleasedData()
 			h.requirePaidUpload(h.startUploader(current), current)
 		})

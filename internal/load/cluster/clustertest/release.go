@@ -8,27 +8,15 @@ import (
 	"testing"
 )
 
-// Commits of earlier releases.
-const (
-	// PreviousRelease is 0.5.0, from which a cluster upgrades while it serves.
-	PreviousRelease = "a9407ab8"
-	// FullStopRelease is 0.3.0, whose data opens after a full stop.
-	FullStopRelease = "4105654"
-	// OldestRelease is 0.2.0, whose data opens after a full stop.
-	OldestRelease = "c3204ff"
-)
+// PreviousRelease is the commit of 0.5.0, from which a cluster upgrades while it serves.
+// The tests of earlier releases use the directories that those have stored.
+const PreviousRelease = "a9407ab8"
 
-// BuildRelease returns the path of the chunkpay binary of PreviousRelease.
+// BuildRelease returns the path of the chunkpay binary of PreviousRelease, which it builds
+// from the repository's history.
 func BuildRelease(t testing.TB) string {
 	t.Helper()
-	return BuildCommit(t, PreviousRelease)
-}
-
-// BuildCommit returns the path of the chunkpay binary of commit, which it builds
-// from the repository's history.
-func BuildCommit(t testing.TB, commit string) string {
-	t.Helper()
-	path, err := buildOnce("release-"+commit, func(moduleDirectory, outputDirectory string) error {
+	path, err := buildOnce("release-"+PreviousRelease, func(moduleDirectory, outputDirectory string) error {
 		if _, err := exec.LookPath(filepath.Join(outputDirectory, "chunkpay")); err == nil {
 			return nil
 		}
@@ -38,8 +26,8 @@ func BuildCommit(t testing.TB, commit string) string {
 		}
 		defer os.RemoveAll(sourceDirectory)
 		archivePath := filepath.Join(sourceDirectory, "source.tar")
-		if err := runCommand(moduleDirectory, "git", "archive", "--output", archivePath, commit); err != nil {
-			return fmt.Errorf("the test needs a clone with commit %s in its history: %w", commit, err)
+		if err := runCommand(moduleDirectory, "git", "archive", "--output", archivePath, PreviousRelease); err != nil {
+			return fmt.Errorf("the test needs a clone with commit %s in its history: %w", PreviousRelease, err)
 		}
 		if err := runCommand(sourceDirectory, "tar", "-xf", archivePath); err != nil {
 			return err
