@@ -17,11 +17,13 @@ func newSimCommand() *cobra.Command {
 	var options sim.Options
 	command := newLoadCommand(sim.NewDefinition(&options),
 		"Run a workload with real peers that exchange and verify chunks",
-		"  chunkpay sim finale.json --scale 0.0005 --report sim.json\n"+
+		"  chunkpay sim internet.json --scale 0.001 --report sim.json\n"+
 			"  chunkpay sim finale.json --scale 0.0005 --unreachable-pairs 0.2 --connect-delay 700ms")
 	flags := command.Flags()
 	flags.IPVar(&options.PeerIP, "peer-ip", nil, "IP on which this host accepts peers; swarms then span all workers")
 	addPairFlags(flags, &options.Pairs)
+	flags.Float64Var(&options.FixedRateFraction, "fixed-rate", 0,
+		"with a network, switch the rate controller off and upload at this fraction of each uplink")
 	flags.StringVar(&options.LiarStrategy, "liar-strategy", liar.DefaultStrategy, "behavior of false_supply cheaters: "+strings.Join(liar.ListStrategies(), ", "))
 	flags.BoolVar(&options.NoSeeding, "no-seeding", false, "uploaders serve only what they have played")
 	flags.DurationVar(&options.PlacedTime, "place-premieres", 0, "play time that seeders fetch in advance of each joined title beyond the catalog")

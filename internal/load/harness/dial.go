@@ -5,7 +5,9 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net"
+	"net/netip"
 	"syscall"
 	"time"
 
@@ -16,15 +18,27 @@ import (
 )
 
 // dialService opens every connection from a viewer to the service.
-func (g *generator) dialService(ctx context.Context, _, address string) (net.Conn, error) {
+func (g *generator) dialService(ctx context.Context, viewer *account, address string) (net.Conn, error) {
 	dialer := client.NewTCPDialer()
-	spreadSourceAddress(dialer, address)
+	bindLoopbackSource(dialer, g.chooseSourceAddress(viewer), address)
 	socket, err := g.segments.Dial(ctx, dialer, address)
 	if errors.Is(err, syscall.EADDRNOTAVAIL) {
 		g.abort(fmt.Errorf("this host has no ephemeral port left for %s: widen net.ipv4.ip_local_port_range, "+
 			"add gateway addresses, or add workers: %w", address, err))
 	}
 	return socket, err
+}
+
+// chooseSourceAddress returns the address from which viewer dials a gateway on loopback. One source
+// has only the ephemeral ports for each gateway, and once half of them are taken, the kernel's search
+// costs milliseconds for each connection. So the viewers are spread over many.
+func (g *generator) chooseSourceAddress(viewer *account) netip.Addr {
+	if g.FindSourceAddress != nil {
+		return g.FindSourceAddress(viewer.Index)
+	}
+	// A gateway takes 127.0.0.1 for a proxy, to which it sends keep-alives that viewers never get.
+	const sourceCount = 250
+	return netip.AddrFrom4([4]byte{127, 0, 0, byte(2 + rand.N(sourceCount))})
 }
 
 // checkCertificate fails if viewers would not trust the gateway at address. They would

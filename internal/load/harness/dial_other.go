@@ -2,7 +2,10 @@
 
 package harness
 
-import "net"
+import (
+	"net"
+	"net/netip"
+)
 
-// spreadSourceAddress does nothing: other systems may have one loopback address.
-func spreadSourceAddress(*net.Dialer, string) {}
+// bindLoopbackSource does nothing: other systems may have one loopback address.
+func bindLoopbackSource(*net.Dialer, netip.Addr, string) {}

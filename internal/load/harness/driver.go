@@ -10,6 +10,7 @@ package harness
 import (
 	"context"
 	"log/slog"
+	"net/netip"
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
@@ -31,6 +32,9 @@ type Definition struct {
 	// SupportsLinger is set if Viewer.Leave waits for Session.Linger. Otherwise the
 	// workload's mean_linger_s is ignored.
 	SupportsLinger bool
+	// UsesOneGenerator, unless it is nil, reports whether a worker runs source in one generator by
+	// default, since its viewers need few files and must be in one process.
+	UsesOneGenerator func(source *workload.Workload) bool
 	// NewDriver returns the driver of one generator.
 	NewDriver func(context.Context, *Environment) (Driver, error)
 }
@@ -52,6 +56,9 @@ type Environment struct {
 	FormatSwarm func(title int32) string
 	// RoundTrip is added to the gateway connection of every session. NewDriver may set it.
 	RoundTrip time.Duration
+	// FindSourceAddress, if NewDriver sets it, returns the address in 127.0.0.0/8 from which a viewer
+	// connects to a gateway on loopback. It applies on Linux.
+	FindSourceAddress func(viewerIndex int32) netip.Addr
 	// MaxPendingLogins, if NewDriver sets it, bounds the initial viewers that log in at the same time.
 	MaxPendingLogins int
 }

@@ -53,11 +53,12 @@ type session struct {
 
 // newClientConfig returns the configuration that all clients of an account share.
 func (g *generator) newClientConfig(a *account) client.Config {
+	dialTCP := func(ctx context.Context, _, address string) (net.Conn, error) { return g.dialService(ctx, a, address) }
 	return client.Config{
 		Login: func(context.Context) (string, error) {
 			return g.issuer.IssueToken(a.subject, loginLifetime, auth.Claims{})
 		},
-		Dialer: &client.TLSDialer{TLS: g.viewerTLS, DialTCP: g.dialService, LookupHost: g.lookupHost},
+		Dialer: &client.TLSDialer{TLS: g.viewerTLS, DialTCP: dialTCP, LookupHost: g.lookupHost},
 		Logger: g.clientLogger,
 	}
 }
@@ -113,12 +114,12 @@ func (g *generator) newSession(action schedule.Action, dueAt time.Time) (*sessio
 	}
 }
 
-func (s *session) dialGateway(ctx context.Context, networkName, address string) (net.Conn, error) {
+func (s *session) dialGateway(ctx context.Context, _, address string) (net.Conn, error) {
 	s.recordDial(time.Now())
 	if address == s.configuredAddress {
 		address = s.generator.findLaterHost(address, int(s.configuredDialCount.Add(1)-1))
 	}
-	return s.generator.dialService(ctx, networkName, address)
+	return s.generator.dialService(ctx, s.account, address)
 }
 
 // leave ends the session in order, and records what remains in its wallet.

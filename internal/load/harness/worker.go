@@ -150,6 +150,9 @@ func (w *worker) applyDefaults() (err error) {
 	// Two gateways let viewers survive the loss of one.
 	w.Launch.GatewayCount = cmp.Or(w.Launch.GatewayCount, max(1+(processCount-1)/maxProcessesPerGateway, 2))
 	w.Launch.ProcessesPerGateway = cmp.Or(w.Launch.ProcessesPerGateway, 1+(processCount-1)/w.Launch.GatewayCount)
+	if w.Driver.UsesOneGenerator != nil && w.Driver.UsesOneGenerator(w.Workload) {
+		w.GeneratorCount = cmp.Or(w.GeneratorCount, 1)
+	}
 	w.GeneratorCount = cmp.Or(w.GeneratorCount, 1+peakCount*w.Driver.FilesPerViewer/w.WorkerCount/filesPerProcess)
 	for _, event := range w.Workload.Events {
 		w.Launch.Partitionable = w.Launch.Partitionable || event.Action == workload.Isolate

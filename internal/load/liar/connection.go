@@ -106,7 +106,7 @@ func (c *connection) handleMessage(ctx context.Context, message protocol.RawMess
 // buildAnnounce returns what the account claims of swarm.
 func (a *account) buildAnnounce(swarm *Swarm) *protocol.Announce {
 	announce := &protocol.Announce{
-		Title: swarm.Name, HeldAhead: swarm.ChunkCount, SpareKbps: claimedKbps, Network: uint32(a.getRingIndex() + 1),
+		Title: swarm.Name, Rendition: swarm.Track, HeldAhead: swarm.ChunkCount, SpareKbps: claimedKbps, Network: uint32(a.getRingIndex() + 1),
 		Transports: uint8(a.transport.Kind()) | liarTransport, Nonce: a.nonce,
 	}
 	a.population.options.Strategy.EditAnnounce(a.getState(), announce)
@@ -124,7 +124,7 @@ func (c *connection) runRejoins(ctx context.Context) {
 			// The first search finds accomplices, and the second the uploaders that joiners need.
 			for _, transports := range []uint8{liarTransport, uint8(c.transport.Kind())} {
 				messages = append(messages,
-					&protocol.Announce{Title: announce.Title, Network: announce.Network, Transports: transports},
+					&protocol.Announce{Title: announce.Title, Rendition: announce.Rendition, Network: announce.Network, Transports: transports},
 					&protocol.FindPeers{Count: protocol.MaxPeersPerReply})
 			}
 		}

@@ -32,9 +32,10 @@ const (
 	claimedKbps     = 50_000
 )
 
-// Swarm is a title that liars announce.
+// Swarm is a track of a title that liars announce.
 type Swarm struct {
 	Name       string
+	Track      uint16
 	ChunkCount uint32
 	// AppendChunk appends the chunk at index to output.
 	AppendChunk func(output []byte, index uint32) []byte

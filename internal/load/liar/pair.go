@@ -10,7 +10,6 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/viewer/pairing"
 	"github.com/novellastream/chunkpay/internal/viewer/peerwire"
-	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/peer"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -67,7 +66,7 @@ func (p *pair) runPair(ctx context.Context) error {
 func (a *account) buildStatus(swarm *Swarm) (status peerwire.Status, hasTicket bool) {
 	announce := a.buildAnnounce(swarm)
 	status = peerwire.Status{
-		Position: announce.Position, HeldBehind: announce.HeldBehind, HeldAhead: announce.HeldAhead,
+		Track: swarm.Track, Position: announce.Position, HeldBehind: announce.HeldBehind, HeldAhead: announce.HeldAhead,
 		SpareKbps: announce.SpareKbps, Transports: announce.Transports,
 	}
 	ticket, hasTicket := a.tickets.Load(swarm.Name)
@@ -127,8 +126,8 @@ func (p *pair) answerRequest(ctx context.Context, index uint32) error {
 		return err
 	}
 	p.servedCount++
-	_, err := p.conn.Write(p.swarm.AppendChunk(protocol.AppendMessage(nil, 0, &peerwire.Piece{Index: index, Size: payword.ChunkSize}), index))
-	return err
+	data := p.swarm.AppendChunk(nil, index)
+	return p.sendMessage(&peerwire.Piece{Index: index, Size: uint32(len(data))}, data...)
 }
 
 // trickleChunk sends the chunk at index in pieces of one byte, one a second.

@@ -1,8 +1,9 @@
 // Package sim is the load driver that runs the whole system: every viewer is a
-// peer.Peer with a player clock, and its chunks cross real sockets and are hashed.
+// peer.Peer with a player, its own manifest, link and gateway connection, and every
+// chunk is sent and hashed.
 //
-// The viewers of one generator process share an origin on loopback, and a TLS
-// listener. Each has its own manifest, downlink, round trip and gateway connection.
+// In a workload with a network, the links are those of package internet. Otherwise, the
+// viewers of one generator process share an origin and a TLS listener on loopback.
 package sim
 
 import (
@@ -12,31 +13,27 @@ import (
 	"fmt"
 	"maps"
 	"net"
-	"net/http"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/base/httpserver"
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/load/harness"
 	"github.com/novellastream/chunkpay/internal/load/liar"
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/network"
-	"github.com/novellastream/chunkpay/internal/media/origin"
+	"github.com/novellastream/chunkpay/internal/load/network/internet"
+	"github.com/novellastream/chunkpay/internal/load/workload"
 	"github.com/novellastream/chunkpay/internal/media/origin/synthetic"
 	"github.com/novellastream/chunkpay/manifest"
-	"github.com/novellastream/chunkpay/manifest/httpsource"
 	"github.com/novellastream/chunkpay/peer"
-	"github.com/novellastream/chunkpay/peer/tlstcp"
 )
 
 const (
 	// filesPerViewer covers a gateway connection, both ends of about four pairs and
 	// of a share of the origin's connections.
 	filesPerViewer        = 12
-	maxIdleOriginSockets  = 512
-	loopbackAddress       = "127.0.0.1:0"
 	pairingPollInterval   = 250 * time.Millisecond
 	pairingTimeout        = 8 * time.Second
 	pairedFractionToBegin = 0.95
@@ -61,12 +58,36 @@ type Options struct {
 	// generators and hosts, at the cost of weaker checks: see
 	// verify.Book.AllowRemoteParties. Bans of honest peers are not measured.
 	PeerIP net.IP
+	// FixedRateFraction, if positive, switches the rate controller off in a workload with a network.
+	// Each uploader then sends at this fraction of its uplink's capacity, which no real peer knows.
+	FixedRateFraction float64
+}
+
+// validate returns an error if an option is out of range or does not apply to the run.
+func (o Options) validate(source *workload.Workload, generatorCount int) error {
+	switch hasNetwork := source.Network != nil; {
+	case o.PlacedTime < 0:
+		return fmt.Errorf("the placed time is %v, expected at least 0", o.PlacedTime)
+	case !(o.FixedRateFraction >= 0 && o.FixedRateFraction <= 1):
+		return fmt.Errorf("--fixed-rate is %v, expected 0 to 1", o.FixedRateFraction)
+	case !hasNetwork && o.FixedRateFraction > 0:
+		return errors.New("--fixed-rate needs a workload with a network: without one, the rate is always fixed")
+	case hasNetwork && o.Pairs != network.Pairs{}:
+		return errors.New("the workload's network decides which pairs connect and when: omit --unreachable-pairs and --connect-delay")
+	case hasNetwork && o.PeerIP != nil:
+		return errors.New("the workload's network connects only the viewers of one process: omit --peer-ip")
+	case hasNetwork && generatorCount > 1 && !o.NoSeeding:
+		return fmt.Errorf("the workload's network connects only the viewers of one process, and a seeder serves those of "+
+			"all %d generators: use one worker with one generator, or add --no-seeding", generatorCount)
+	}
+	return o.Validate()
 }
 
 // NewDefinition returns the sim driver. It reads options when a run starts.
 func NewDefinition(options *Options) harness.Definition {
 	return harness.Definition{
 		Name: "sim", FilesPerViewer: filesPerViewer, SupportsLinger: true,
+		UsesOneGenerator: func(source *workload.Workload) bool { return source.Network != nil },
 		NewDriver: func(ctx context.Context, environment *harness.Environment) (harness.Driver, error) {
 			return newDriver(ctx, environment, *options)
 		},
@@ -78,9 +99,9 @@ type driver struct {
 	environment *harness.Environment
 	options     Options
 	catalog     *synthetic.Catalog
-	transport   *tlstcp.Transport
-	originURL   string
-	httpClient  *http.Client
+	// internet is set in a workload with a network, and loopback in any other.
+	internet *internet.Internet
+	loopback *loopback
 	// liars is nil if the workload has no false_supply cheaters.
 	liars *liar.Population
 	// begun is closed at second 0, and finished after the last second.
@@ -99,54 +120,35 @@ type driver struct {
 }
 
 func newDriver(ctx context.Context, environment *harness.Environment, options Options) (*driver, error) {
-	if err := options.Validate(); err != nil {
+	source := environment.Workload
+	if err := options.validate(source, environment.PartCount); err != nil {
 		return nil, err
 	}
 	environment.RoundTrip = roundTrip
-	if options.PlacedTime < 0 {
-		return nil, fmt.Errorf("the placed time is %v, expected at least 0", options.PlacedTime)
-	}
-	titleCount := environment.Workload.Catalog.TitleCount
-	for _, event := range environment.Workload.Events {
-		if event.Title != nil {
-			titleCount = max(titleCount, *event.Title+1)
-		}
-	}
-	duration := time.Duration(environment.Workload.Catalog.ChunkCount()) * synthetic.ChunkDuration
-	catalog, err := synthetic.NewCatalog(uint64(environment.Workload.Seed), titleCount, duration)
+	catalog, err := buildCatalog(source)
 	if err != nil {
 		return nil, err
 	}
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", loopbackAddress)
-	if err != nil {
-		return nil, fmt.Errorf("listen for the origin: %w", err)
-	}
-	peerAddress := loopbackAddress
-	if options.PeerIP != nil {
-		peerAddress = net.JoinHostPort(options.PeerIP.String(), "0")
-	} else {
+	if options.PeerIP == nil {
 		environment.Recorder.AddCount(measure.HonestBanned, 0)
 	}
 	// A seeder serves the swarms of any generator on its host.
 	if options.PeerIP != nil || environment.PartCount > 1 && !options.NoSeeding {
 		environment.Book.AllowRemoteParties()
 	}
-	transport, err := tlstcp.New(tlstcp.Config{ListenAddress: peerAddress})
-	if err != nil {
-		return nil, errors.Join(err, listener.Close())
-	}
 	d := &driver{
-		environment: environment, options: options, catalog: catalog, transport: transport,
-		originURL:  "http://" + listener.Addr().String(),
-		httpClient: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: maxIdleOriginSockets}},
-		begun:      make(chan struct{}), finished: make(chan struct{}), viewers: make(map[*viewer]struct{}), preparedDevices: map[int32]*device{},
+		environment: environment, options: options, catalog: catalog,
+		begun: make(chan struct{}), finished: make(chan struct{}), viewers: make(map[*viewer]struct{}), preparedDevices: map[int32]*device{},
+	}
+	if source.Network == nil {
+		if d.loopback, err = startLoopback(ctx, catalog, options.PeerIP, environment.Logger); err != nil {
+			return nil, err
+		}
 	}
 	d.ctx, d.cancel = context.WithCancel(context.WithoutCancel(ctx))
-	d.goroutines.Go(func() {
-		if err := httpserver.Serve(d.ctx, listener, origin.NewHandler(origin.Options{Synthetic: catalog})); err != nil {
-			environment.Logger.Error("the origin failed", "error", err)
-		}
-	})
+	if source.Network != nil {
+		d.startInternet()
+	}
 	for _, counter := range []measure.Counter{measure.BadChunksPlayed, measure.PeerBytes, measure.StallMillis} {
 		environment.Recorder.AddCount(counter, 0)
 	}
@@ -157,16 +159,54 @@ func newDriver(ctx context.Context, environment *harness.Environment, options Op
 	return d, nil
 }
 
-// openTitle returns a title whose pages and chunks come from the origin, through link.
-// The origin's bytes are added to counter.
-func (d *driver) openTitle(index int, link *downlink, counter measure.Counter) (*manifest.Title, error) {
-	name := synthetic.FormatName(index)
-	source, err := httpsource.New(d.httpClient, origin.FormatTitleURL(d.originURL, name), nil)
-	if err != nil {
-		return nil, err
+// usesSegments reports whether the titles of source have segments of several chunks, as published ones do.
+func usesSegments(source *workload.Workload) bool {
+	return source.Network != nil || len(source.Renditions) > 0
+}
+
+func buildCatalog(source *workload.Workload) (*synthetic.Catalog, error) {
+	titleCount := source.Catalog.TitleCount
+	for _, event := range source.Events {
+		if event.Title != nil {
+			titleCount = max(titleCount, *event.Title+1)
+		}
 	}
-	recordSent := func(size int) { d.environment.Recorder.AddCount(counter, int64(size)) }
-	return manifest.Open(d.ctx, shapedSource{source, link, d.catalog.NewSource(index), recordSent}, name, []ed25519.PublicKey{d.catalog.PublisherKey()})
+	duration := convertPosition(source.Catalog.ChunkCount())
+	if !usesSegments(source) {
+		return synthetic.NewCatalog(uint64(source.Seed), titleCount, duration)
+	}
+	var bitsPerSecond []float64
+	for _, rendition := range source.ListRenditions() {
+		bitsPerSecond = append(bitsPerSecond, rendition.Mbps*1e6)
+	}
+	return synthetic.NewRenditionCatalog(uint64(source.Seed), titleCount, duration, bitsPerSecond)
+}
+
+func (d *driver) startInternet() {
+	environment := d.environment
+	d.internet = internet.New(environment.Workload, func(lag time.Duration) {
+		environment.Recorder.AddSample(time.Now(), measure.NetworkLag, lag)
+	})
+	environment.FindSourceAddress = func(viewerIndex int32) netip.Addr {
+		return internet.DrawProfile(environment.Workload, viewerIndex, 0).ComputeAddress()
+	}
+	d.goroutines.Go(func() { d.internet.Run(d.ctx) })
+}
+
+// openTitle returns a title whose pages and chunks come from the origin, through access.
+// The origin's bytes are added to counter.
+func (d *driver) openTitle(index int, access link, counter measure.Counter) (title *manifest.Title, source shapedSource, err error) {
+	name, memory := synthetic.FormatName(index), d.catalog.NewSource(index)
+	source = shapedSource{origin: memory, link: access, memory: memory, recordSent: func(size int) {
+		d.environment.Recorder.AddCount(counter, int64(size))
+	}}
+	if d.loopback != nil {
+		if source.origin, err = d.loopback.openSource(name); err != nil {
+			return nil, source, err
+		}
+	}
+	title, err = manifest.Open(d.ctx, source, name, []ed25519.PublicKey{d.catalog.PublisherKey()})
+	return title, source, err
 }
 
 func (d *driver) formatSwarm(title int32) string {
@@ -228,12 +268,21 @@ func (d *driver) samplePairs() (pairedFraction float64) {
 	d.environment.Recorder.AddCount(measure.PairsRelayed, relayedCount)
 	d.environment.Recorder.AddCount(measure.UploadCapacityKbps, lingeringKbps)
 	d.environment.Recorder.AddCount(measure.ServingConnections, lingeringCount+seedConnectionCount)
+	if d.internet != nil {
+		now := time.Now()
+		pairBytes, sameISPBytes := d.internet.TakePairBytes()
+		d.environment.Recorder.AddCountAt(now, measure.PairBytes, pairBytes)
+		d.environment.Recorder.AddCountAt(now, measure.SameISPBytes, sameISPBytes)
+	}
 	return float64(pairedCount) / float64(max(int64(len(viewers))-lingeringCount, 1))
 }
 
 // WaitReady implements harness.Driver. Some viewers have no uploader ahead of
 // them, so it waits for most, and for pairingTimeout at most.
 func (d *driver) WaitReady(ctx context.Context) error {
+	if len(d.listViewers()) == 0 {
+		return nil
+	}
 	for start := time.Now(); d.samplePairs() < pairedFractionToBegin && time.Since(start) < pairingTimeout; {
 		if err := sleep.For(ctx, pairingPollInterval); err != nil {
 			return err
@@ -279,8 +328,7 @@ func (d *driver) Close() {
 	}
 	d.cancel()
 	d.goroutines.Wait()
-	d.httpClient.CloseIdleConnections()
-	if err := d.transport.Close(); err != nil {
-		d.environment.Logger.Warn("closing the peer listener failed", "error", err)
+	if d.loopback != nil {
+		d.loopback.close()
 	}
 }

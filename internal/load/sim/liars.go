@@ -16,8 +16,10 @@ import (
 	"github.com/novellastream/chunkpay/internal/load/harness"
 	"github.com/novellastream/chunkpay/internal/load/liar"
 	"github.com/novellastream/chunkpay/internal/load/measure"
+	"github.com/novellastream/chunkpay/internal/load/network/internet"
 	"github.com/novellastream/chunkpay/internal/load/schedule"
 	"github.com/novellastream/chunkpay/internal/load/workload"
+	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/peer"
 )
@@ -27,6 +29,8 @@ const (
 	liarDeposit       = 5_000_000
 	liarLoginLifetime = 4 * time.Hour
 	liarLoginTimeout  = 2 * time.Minute
+	// liarUploadMbps is the capacity of a liar's uplink in a network.
+	liarUploadMbps = 50
 	// firstChainCount is the number of a joiner's chains that count as its first.
 	firstChainCount = 3
 )
@@ -67,14 +71,9 @@ func (d *driver) startLiars(ctx context.Context) error {
 		DialGateway: func(ctx context.Context) (client.Conn, error) {
 			return (&client.TLSDialer{TLS: viewerTLS}).Dial(ctx, gateways[rand.N(len(gateways))])
 		},
-		DrawSwarm: func() *liar.Swarm {
-			title := viewers[rand.N(len(viewers))].Title
-			return &liar.Swarm{Name: d.formatSwarm(title), ChunkCount: d.catalog.ChunkCount(), AppendChunk: func(output []byte, index uint32) []byte {
-				return d.catalog.AppendChunk(output, int(title), index)
-			}}
-		},
+		DrawSwarm: func() *liar.Swarm { return d.buildLiarSwarm(viewers[rand.N(len(viewers))]) },
 		GetTransport: func(liarIndex int) peer.Transport {
-			return shapedTransport{Transport: d.transport, options: &d.options, viewerIndex: math.MaxInt32 - int32(liarIndex)}
+			return d.newLink(internet.DrawProfile(environment.Workload, math.MaxInt32-int32(liarIndex), liarUploadMbps))
 		},
 	})
 	ctx, cancel := context.WithTimeout(ctx, liarLoginTimeout)
@@ -83,6 +82,17 @@ func (d *driver) startLiars(ctx context.Context) error {
 		return fmt.Errorf("connect %d false_supply accounts: %w", liarCount, err)
 	}
 	return nil
+}
+
+// buildLiarSwarm returns the title and the rendition that target plays.
+func (d *driver) buildLiarSwarm(target schedule.Viewer) *liar.Swarm {
+	track := uint16(internet.DrawProfile(d.environment.Workload, target.Index, 0).Rendition)
+	return &liar.Swarm{
+		Name: d.formatSwarm(target.Title), Track: track, ChunkCount: d.catalog.GetTrack(track).ChunkCount,
+		AppendChunk: func(output []byte, index uint32) []byte {
+			return d.catalog.AppendTrackChunk(output, int(target.Title), manifest.ChunkID{Track: track, Index: index})
+		},
+	}
 }
 
 // stopLiars records the commitments that the liars attracted as their attempts.

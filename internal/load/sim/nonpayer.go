@@ -42,6 +42,7 @@ type nonpayer struct {
 	environment *harness.Environment
 	client      *client.Client
 	title       *manifest.Title
+	track       uint16
 	transport   peer.Transport
 	cancel      context.CancelFunc
 	goroutines  sync.WaitGroup
@@ -52,8 +53,8 @@ type nonpayer struct {
 	ticket  atomic.Pointer[client.Ticket]
 }
 
-func (d *driver) startNonpayer(session *harness.Session, config client.Config, title *manifest.Title, transport peer.Transport) (*nonpayer, error) {
-	n := &nonpayer{environment: d.environment, title: title, transport: transport, candidates: make(chan []client.Candidate, 1)}
+func (d *driver) startNonpayer(session *harness.Session, config client.Config, title *manifest.Title, track uint16, transport peer.Transport) (*nonpayer, error) {
+	n := &nonpayer{environment: d.environment, title: title, track: track, transport: transport, candidates: make(chan []client.Candidate, 1)}
 	config.PeerKey, config.Handlers.Ticket = protocol.PeerKey{1}, n.ticket.Store
 	config.Handlers.Peers = func(candidates []client.Candidate) { sendIfReady(n.candidates, slices.Clone(candidates)) }
 	config.Handlers.Signal = func(signal client.Signal) {
@@ -107,8 +108,8 @@ func (n *nonpayer) visitUploaders(ctx context.Context, swarm string) {
 			}
 		default:
 		}
-		position := rand.N(n.title.Tracks()[0].ChunkCount)
-		if err := n.client.Announce(client.Announce{Title: swarm, Position: position, Transports: uint8(n.transport.Kind())}); err != nil {
+		position := rand.N(n.title.Tracks()[n.track].ChunkCount)
+		if err := n.client.Announce(client.Announce{Title: swarm, Rendition: n.track, Position: position, Transports: uint8(n.transport.Kind())}); err != nil {
 			n.environment.Logger.Error("nonpayer cannot announce", "error", err)
 			return
 		}
@@ -130,7 +131,7 @@ func (n *nonpayer) visitUploader(ctx context.Context, candidate client.Candidate
 	if ticket == nil {
 		return errors.New("the gateway has issued no ticket")
 	}
-	offer := peerwire.Offer{TitleID: n.title.ID(), Ticket: ticket.Ticket, Transport: uint8(n.transport.Kind()), Payload: payload}
+	offer := peerwire.Offer{TitleID: n.title.ID(), Track: n.track, Ticket: ticket.Ticket, Transport: uint8(n.transport.Kind()), Payload: payload}
 	payer, err := n.client.Offer(candidate, codec.Append(nil, &offer), 0, func() { sendIfReady(opened, struct{}{}) })
 	if err != nil {
 		return err
@@ -154,7 +155,7 @@ func (n *nonpayer) visitUploader(ctx context.Context, candidate client.Candidate
 	select {
 	case <-opened:
 		// The uploader has played, and so holds, a chunk just before its position.
-		chunk, err := n.title.LoadChunk(ctx, manifest.ChunkID{Index: max(candidate.Position, 2) - 2})
+		chunk, err := n.title.LoadChunk(ctx, manifest.ChunkID{Track: n.track, Index: max(candidate.Position, 2) - 2})
 		if err != nil {
 			return err
 		}
@@ -185,7 +186,7 @@ func (n *nonpayer) takeChunks(conn peer.Conn, payer *client.Payer, chunk *manife
 			n.environment.Recorder.AddCheaterResult(workload.Nonpayer, measure.CheaterResult{Gain: int64(n.client.Parameters().Price)})
 			continue
 		}
-		payments, err := payer.Pay(manifest.ChunkSize)
+		payments, err := payer.Pay(chunk.Size)
 		if err != nil {
 			return err
 		}

@@ -2,14 +2,18 @@ package sim
 
 import (
 	"bytes"
+	"net"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/load/cluster"
 	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/load/harness"
 	"github.com/novellastream/chunkpay/internal/load/measure"
+	"github.com/novellastream/chunkpay/internal/load/network"
+	"github.com/novellastream/chunkpay/internal/load/network/internet"
 	"github.com/novellastream/chunkpay/internal/load/workload"
 	"github.com/novellastream/chunkpay/internal/media/origin/synthetic"
 	"github.com/novellastream/chunkpay/manifest"
@@ -25,22 +29,78 @@ const smallWorkload = `{
 	"events": [{"at_s": 1, "type": "join", "count": 2, "over_s": 1}, {"at_s": 5, "type": "leave", "count": 2, "over_s": 1}]
 }`
 
+const (
+	smallRenditions = `"renditions": [{"fraction": 0, "mbit_s": 1, "download_mbit_s": 20}, {"fraction": 1, "mbit_s": 2, "download_mbit_s": 20}],`
+	smallNetwork    = `"network": {
+		"nat_fractions": {"cone": 1}, "isp_fractions": [0.5, 0.5], "queue_ms": 50, "access_classes": [{"fraction": 1, "rtt_ms": 10}]
+	},`
+)
+
+func parseSmallWorkload(additions string) *workload.Workload {
+	return testutil.Must(workload.Parse(strings.NewReader("{" + additions + smallWorkload[1:])))
+}
+
 func TestSmallSwarmPlaysAndPays(t *testing.T) {
-	parsed, err := workload.Parse(strings.NewReader(smallWorkload))
-	if err != nil {
-		t.Fatal(err)
+	for name, additions := range map[string]string{"plain": "", "renditions": smallRenditions, "network": smallRenditions + smallNetwork} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			source := parseSmallWorkload(additions)
+			result, err := harness.Run(t.Context(), harness.Options{
+				Driver: NewDefinition(new(Options)), Workload: source,
+				Launch: cluster.Options{Executable: clustertest.BuildExecutable(t), GatewayCount: 1},
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			var summary strings.Builder
+			result.WriteSummary(&summary)
+			if result.CountViolations() > 0 || result.Economy.Cheaters[workload.FalseSupply].Count == 0 || *result.Counts[measure.Payments] == 0 || *result.Economy.HonestBanned != 0 || result.Economy.Cheaters[workload.CorruptChunk].Gain != 0 {
+				t.Errorf("expected liars, payments, no violation, no honest ban and no gain from corrupt chunks:\n%s", &summary)
+			}
+			if hasLag := result.Generator.NetworkLagP95Millis != nil; hasLag != (source.Network != nil) {
+				t.Errorf("expected the network's lag exactly if the workload has a network:\n%s", &summary)
+			}
+		})
 	}
-	result, err := harness.Run(t.Context(), harness.Options{
-		Driver: NewDefinition(new(Options)), Workload: parsed,
-		Launch: cluster.Options{Executable: clustertest.BuildExecutable(t), GatewayCount: 1},
-	})
-	if err != nil {
-		t.Fatal(err)
+}
+
+func TestOptionsThatDoNotApplyAreRefused(t *testing.T) {
+	for _, testCase := range []struct {
+		options                 Options
+		additions, expectedText string
+		generatorCount          int
+	}{
+		{Options{Pairs: network.Pairs{UnreachableFraction: 0.2}}, smallNetwork, "omit --unreachable-pairs", 1},
+		{Options{Pairs: network.Pairs{ConnectDelay: time.Second}}, smallNetwork, "and --connect-delay", 1},
+		{Options{PeerIP: net.IPv4(127, 0, 0, 1)}, smallNetwork, "omit --peer-ip", 1},
+		{Options{}, smallNetwork, "or add --no-seeding", 2},
+		{Options{FixedRateFraction: 80}, smallNetwork, "--fixed-rate is 80", 1},
+		{Options{FixedRateFraction: 0.8}, "", "needs a workload with a network", 1},
+	} {
+		err := testCase.options.validate(parseSmallWorkload(testCase.additions), testCase.generatorCount)
+		if err == nil || !strings.Contains(err.Error(), testCase.expectedText) {
+			t.Errorf("%+v: the error is %v, expected %q", testCase.options, err, testCase.expectedText)
+		}
 	}
-	var summary strings.Builder
-	result.WriteSummary(&summary)
-	if result.CountViolations() > 0 || result.Economy.Cheaters[workload.FalseSupply].Count == 0 || *result.Counts[measure.Payments] == 0 || *result.Economy.HonestBanned != 0 || result.Economy.Cheaters[workload.CorruptChunk].Gain != 0 {
-		t.Errorf("expected liars, payments, no violation, no honest ban and no gain from corrupt chunks:\n%s", &summary)
+	testutil.RequireNoError(t, Options{NoSeeding: true}.validate(parseSmallWorkload(smallNetwork), 2))
+}
+
+func TestPeerMustDiscoverItsUplinkInANetwork(t *testing.T) {
+	type result struct {
+		limit   int64
+		isFixed bool
+	}
+	model := internet.New(parseSmallWorkload(smallNetwork), nil)
+	for _, testCase := range []struct {
+		driver   *driver
+		expected result
+	}{
+		{&driver{}, result{9e6, true}},
+		{&driver{internet: model}, result{pageUploadLimit, false}},
+		{&driver{internet: model, options: Options{FixedRateFraction: 0.5}}, result{4.5e6, true}},
+	} {
+		limit, isFixed := testCase.driver.chooseUploadLimit(internet.Profile{UploadMbps: 9})
+		testutil.RequireEqual(t, "the limit of an uplink of 9 Mbit/s", result{limit, isFixed}, testCase.expected)
 	}
 }
 
@@ -64,8 +124,8 @@ func TestStoreReturnsAlteredBytes(t *testing.T) {
 }
 
 func TestDownlinkSerializesTransfers(t *testing.T) {
-	const size = downlinkBitsPerSecond / 8 / 10
-	link, start := new(downlink), time.Now()
+	const bitsPerSecond, size = 8e6, 100_000
+	link, start := &downlink{bitsPerSecond: bitsPerSecond}, time.Now()
 	for _, step := range []struct{ startAfter, expectedEnd time.Duration }{
 		{0, 100 * time.Millisecond}, {0, 200 * time.Millisecond}, {time.Second, 1100 * time.Millisecond},
 	} {

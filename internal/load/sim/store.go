@@ -15,16 +15,16 @@ import (
 type regeneratingStore struct {
 	catalog *synthetic.Catalog
 	title   int
-	// The chunks in [initialStart, initialEnd) are held from the start.
-	initialStart, initialEnd uint32
-	altered                  sync.Map // From manifest.ChunkID to []byte.
+	// initial is held from the start.
+	initial peer.Range
+	altered sync.Map // From manifest.ChunkID to []byte.
 }
 
 // MarkTrusted implements peer.TrustedStore.
 func (*regeneratingStore) MarkTrusted() {}
 
 func (s *regeneratingStore) Put(id manifest.ChunkID, data []byte) error {
-	if !s.catalog.IsChunk(data, s.title, id.Index) {
+	if !s.catalog.IsTrackChunk(data, s.title, id) {
 		s.altered.Store(id, slices.Clone(data))
 	}
 	return nil
@@ -34,7 +34,7 @@ func (s *regeneratingStore) Get(id manifest.ChunkID, buffer []byte) bool {
 	if data, found := s.altered.Load(id); found {
 		copy(buffer, data.([]byte))
 	} else {
-		s.catalog.AppendChunk(buffer[:0], s.title, id.Index)
+		s.catalog.AppendTrackChunk(buffer[:0], s.title, id)
 	}
 	return true
 }
@@ -42,8 +42,9 @@ func (s *regeneratingStore) Get(id manifest.ChunkID, buffer []byte) bool {
 func (s *regeneratingStore) Delete(id manifest.ChunkID) { s.altered.Delete(id) }
 
 func (s *regeneratingStore) List() (chunks []peer.StoredChunk) {
-	for index := s.initialStart; index < s.initialEnd; index++ {
-		chunks = append(chunks, peer.StoredChunk{ID: manifest.ChunkID{Index: index}, Size: manifest.ChunkSize, Verified: true})
+	size := s.catalog.GetTrack(s.initial.First.Track).ChunkSize
+	for id := s.initial.First; id.Index < s.initial.First.Index+s.initial.Count; id.Index++ {
+		chunks = append(chunks, peer.StoredChunk{ID: id, Size: size, Verified: true})
 	}
 	return chunks
 }

@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// initialReadAhead is what an initial viewer holds ahead at second 0.
+	// initialReadAhead is what an initial viewer's peer holds ahead of its player at second 0.
 	initialReadAhead = 3 * time.Second
 	// corruptUploadMbps is the least upload rate of a corrupt_chunk cheater.
 	corruptUploadMbps = 20
@@ -36,6 +36,7 @@ type viewer struct {
 	session  *harness.Session
 	peer     *peer.Peer
 	settings peer.Settings
+	player   player
 	// nonpayer is nil unless the viewer is one. Its peer then has no client.
 	nonpayer *nonpayer
 
@@ -48,37 +49,36 @@ type viewer struct {
 	mutex sync.Mutex
 	// stopPlayer returns after the current run of play has.
 	stopPlayer func()
-	// unplayedCount is the number of chunks that the last run of play read and did
-	// not play. It is valid after stopPlayer.
-	unplayedCount int
-	// discardedCount is the sum of unplayedCount over the runs that a seek ended.
-	discardedCount int
+	// unplayedSize is the result of the last run of play. It is valid after stopPlayer.
+	unplayedSize int64
+	// discardedSize is the sum of unplayedSize over the runs that a seek ended.
+	discardedSize int64
 	// finished is set once the playback figures are recorded.
 	finished bool
 }
 
 func (d *driver) newViewer(session *harness.Session) (*viewer, error) {
-	v := &viewer{driver: d, session: session, settings: peer.Settings{
-		UploadBitsPerSecond: int64(session.Upload.UploadMbps * 1e6),
-		CacheSize:           max(int64(session.Upload.CacheMiB*(1<<20)), 1),
-		ReadAhead:           d.options.ReadAhead,
-	}}
+	v := &viewer{driver: d, session: session}
 	var err error
 	if v.device, err = d.takeDevice(session); err != nil {
 		return nil, err
 	}
-	link := &v.downlink
-	title, err := d.openTitle(int(session.Title), link, measure.OriginBytes)
+	v.settings = peer.Settings{UploadBitsPerSecond: v.uploadLimit, CacheSize: getCacheSize(session), ReadAhead: d.options.ReadAhead}
+	title, origin, err := d.openTitle(int(session.Title), v.link, measure.OriginBytes)
 	if err != nil {
 		return nil, err
 	}
 	clientConfig := session.Client
 	d.observeFirstChains(session, &clientConfig.Observer)
-	var transport peer.Transport = shapedTransport{d.transport, &d.options, session.Index, link}
-	store := &regeneratingStore{catalog: d.catalog, title: int(session.Title)}
+	var transport peer.Transport = countingTransport{v.link, d.environment.Recorder}
 	config := peer.Config{
-		Title: title, Swarm: session.Swarm, Client: &clientConfig, Store: store, Policy: d.options.Policy,
+		Title: title, Swarm: session.Swarm, Client: &clientConfig, Policy: d.options.Policy,
 		Uplink: &v.uplink, Observer: d.buildObserver(session), Logger: d.environment.Logger,
+	}
+	v.player = chunkPlayer{v}
+	if usesSegments(d.environment.Workload) {
+		v.player = &segmentPlayer{v, origin, newRenditionPlan(d.environment.Workload, v.profile, session.Kind.IsInitial())}
+		config.ExternalOrigin = true
 	}
 	switch session.Behavior { //nolint:exhaustive // The harness runs the other cheaters.
 	case workload.CorruptChunk:
@@ -86,22 +86,17 @@ func (d *driver) newViewer(session *harness.Session) (*viewer, error) {
 		transport = corruptingTransport{transport, d.environment.Recorder}
 	case workload.Nonpayer:
 		config.Client = nil
-		if v.nonpayer, err = d.startNonpayer(session, clientConfig, title, transport); err != nil {
+		if v.nonpayer, err = d.startNonpayer(session, clientConfig, title, v.getTrackIndex(), transport); err != nil {
 			return nil, err
 		}
 	}
 	config.Transports, config.Settings = []peer.Transport{transport}, v.settings
 	if session.Kind == schedule.Resume {
 		config.Settings.ReadAhead = initialReadAhead
-		store.initialEnd = min(session.Position+uint32(initialReadAhead/synthetic.ChunkDuration), d.catalog.ChunkCount())
-		store.initialStart = store.initialEnd - uint32(min(int64(store.initialEnd), v.settings.CacheSize/manifest.ChunkSize))
 	}
-	if session.Kind == schedule.Linger {
-		store.initialEnd = min(session.Position, d.catalog.ChunkCount())
-		store.initialStart = store.initialEnd - uint32(min(int64(store.initialEnd), v.settings.CacheSize/manifest.ChunkSize, int64(session.Played/synthetic.ChunkDuration)))
-	}
+	config.Store = &regeneratingStore{catalog: d.catalog, title: int(session.Title), initial: v.findInitialRange()}
 	if v.seeder != nil {
-		config.Store = v.seeder.OverlayStore(title, store)
+		config.Store = v.seeder.OverlayStore(title, config.Store)
 	}
 	if v.peer, err = peer.New(config); err != nil {
 		return nil, fmt.Errorf("viewer %d: %w", session.Index, err)
@@ -123,6 +118,27 @@ func (d *driver) newViewer(session *harness.Session) (*viewer, error) {
 		})
 	}
 	return v, nil
+}
+
+// getTrackIndex returns the viewer's own rendition.
+func (v *viewer) getTrackIndex() uint16 { return uint16(v.profile.Rendition) }
+
+func (v *viewer) getTrack() *synthetic.Track { return v.driver.catalog.GetTrack(v.getTrackIndex()) }
+
+// findInitialRange returns the chunks that an initial viewer has cached when the run begins.
+func (v *viewer) findInitialRange() peer.Range {
+	if !v.session.Kind.IsInitial() {
+		return peer.Range{}
+	}
+	track, readEnd := v.getTrack(), convertPosition(v.session.Position)+v.player.getInitialBuffer()
+	var start, end uint32
+	if v.session.Kind == schedule.Linger {
+		start, end = track.FindChunk(max(convertPosition(v.session.Position)-v.session.Played, 0)), track.FindChunk(readEnd)
+	} else {
+		end = track.FindChunk(readEnd + max(initialReadAhead, 2*track.SegmentDuration))
+	}
+	count := uint32(min(int64(end-start), v.settings.CacheSize/int64(track.ChunkSize)))
+	return peer.Range{First: manifest.ChunkID{Track: v.getTrackIndex(), Index: end - count}, Count: count}
 }
 
 func (d *driver) buildObserver(session *harness.Session) peer.Observer {
@@ -152,8 +168,11 @@ func (v *viewer) startPlayer(run func(context.Context)) {
 
 // resume keeps an initial viewer at its position, where it pairs, until second 0.
 func (v *viewer) resume(ctx context.Context) {
+	track := v.getTrack()
+	next := track.FindChunk(convertPosition(v.session.Position) + v.player.getInitialBuffer())
 	for begun := false; !begun; {
-		if _, err := v.readChunk(ctx, v.session.Position); ctx.Err() != nil || errors.Is(err, peer.ErrClosed) {
+		id := manifest.ChunkID{Track: v.getTrackIndex(), Index: min(next, track.ChunkCount-1)}
+		if _, err := v.readChunk(ctx, id); ctx.Err() != nil || errors.Is(err, peer.ErrClosed) {
 			return
 		}
 		select {
@@ -167,6 +186,10 @@ func (v *viewer) resume(ctx context.Context) {
 	if sleep.For(ctx, rand.N(synthetic.ChunkDuration)) == nil && v.peer.UpdateSettings(v.settings) == nil {
 		v.play(ctx, v.session.Position, time.Time{})
 	}
+}
+
+func (v *viewer) play(ctx context.Context, position uint32, requestedAt time.Time) {
+	v.unplayedSize = v.player.play(ctx, convertPosition(position), requestedAt)
 }
 
 // Client implements harness.Viewer.
@@ -184,7 +207,7 @@ func (v *viewer) Seek(position uint32) {
 	defer v.mutex.Unlock()
 	if !v.finished {
 		v.stopPlayer()
-		v.discardedCount += v.unplayedCount
+		v.discardedSize, v.unplayedSize = v.discardedSize+v.unplayedSize, 0
 		v.startPlayer(func(ctx context.Context) { v.play(ctx, position, requestedAt) })
 	}
 }
@@ -210,14 +233,19 @@ func (v *viewer) recordPlayback(stillWatching bool) {
 	v.finished = true
 	statistics, recorder := v.peer.Statistics(), v.driver.environment.Recorder
 	fetched := statistics.OriginBytes + statistics.PeerBytes
-	wasted := fetched - statistics.ReadBytes + int64(v.discardedCount)*manifest.ChunkSize
+	wasted := fetched - statistics.ReadBytes + v.discardedSize
 	if stillWatching {
 		wasted -= statistics.BufferedBytes
 	} else {
-		wasted += int64(v.unplayedCount) * manifest.ChunkSize
+		wasted += v.unplayedSize
 	}
 	recorder.AddCount(measure.FetchedBytes, fetched)
 	recorder.AddCount(measure.WastedBytes, min(wasted, fetched))
+}
+
+// countBilledBytes returns the uploaded bytes, with those of each pair rounded up to whole tokens.
+func countBilledBytes(statistics peer.Statistics) int64 {
+	return statistics.TokensOwed * payword.ChunkSize
 }
 
 // recordExit records the figures of a session whose peer has stopped.
@@ -226,7 +254,7 @@ func (v *viewer) recordExit() {
 	statistics, recorder := v.peer.Statistics(), v.driver.environment.Recorder
 	switch v.session.Behavior { //nolint:exhaustive // The other cheaters upload like honest viewers.
 	case workload.Honest:
-		recorder.AddCount(measure.HonestBytesServed, statistics.UploadedBytes)
+		recorder.AddCount(measure.HonestBytesServed, countBilledBytes(statistics))
 	case workload.CorruptChunk:
 		recorder.AddCheaterResult(workload.CorruptChunk, measure.CheaterResult{Gain: int64(statistics.Earned)})
 	}

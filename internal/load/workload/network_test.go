@@ -34,7 +34,7 @@ func TestParseNamesTheCauseInANetwork(t *testing.T) {
 		{"internet", `"switches_per_hour": 5`, `"switches_per_hour": 500`, "viewers.switches_per_hour is 500"},
 		{"finale", `"seeks_per_hour"`, `"switches_per_hour"`, "needs at least 2 renditions"},
 		{"ten-browsers", `"nat": "cone"`, `"nat": "home"`, `network.sites[8].nat is "home"`},
-		{"ten-browsers", `{"mbit_s": 2.5}, `, ``, "network.sites[3].mbit_s is 2.5, expected the mbit_s of one of"},
+		{"ten-browsers", `{"mbit_s": 2.5}, `, ``, "network.sites[1].mbit_s is 2.5, expected the mbit_s of one of"},
 		{"ten-browsers", `"queue_ms"`, `"ipv6_fraction": 1, "queue_ms"`, "ipv6_fraction does not apply with network.sites"},
 		{"ten-browsers", `{"mbit_s": 1}`, `{"mbit_s": 1, "fraction": 1}`, "renditions[3].fraction does not apply"},
 	} {
@@ -57,7 +57,7 @@ func TestNetworkSurvivesEncoding(t *testing.T) {
 }
 
 func TestComputeMeanMbps(t *testing.T) {
-	for name, expected := range map[string]float64{"finale": 8.388608, "internet": 7.8, "ten-browsers": 6} {
+	for name, expected := range map[string]float64{"finale": 8.388608, "internet": 7.8, "ten-browsers": 5.25} {
 		if mean := testutil.Must(Load(name)).ComputeMeanMbps(); math.Abs(mean-expected) > 1e-9 {
 			t.Errorf("%s has a mean of %v Mbit/s, expected %v", name, mean, expected)
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/media/origin/synthetic"
 	"github.com/novellastream/chunkpay/manifest"
 )
@@ -43,6 +44,31 @@ func TestChunksAreDistinctAndMatchManifestOfEqualCatalog(t *testing.T) {
 	}
 	if len(hashes) != 32 {
 		t.Errorf("32 chunks have %d distinct hashes", len(hashes))
+	}
+}
+
+func TestRenditionsHaveSegmentsOfEqualChunks(t *testing.T) {
+	catalog := testutil.Must(synthetic.NewRenditionCatalog(1, 1, 7*time.Second, []float64{8e6, 0.5e6, 0.5e6}))
+	keys := []ed25519.PublicKey{catalog.PublisherKey()}
+	title := testutil.Must(manifest.Open(t.Context(), catalog.NewSource(0), synthetic.FormatName(0), keys))
+	hashes := map[manifest.Hash]bool{}
+	for track, chunksPerSegment := range []uint32{16, 1, 1} {
+		id := manifest.ChunkID{Track: uint16(track)}
+		testutil.RequireEqual(t, "the chunk count", title.Tracks()[track].ChunkCount, 2*chunksPerSegment)
+		testutil.RequireEqual(t, "the first chunk at 5 s", catalog.GetTrack(id.Track).FindChunk(5*time.Second), chunksPerSegment)
+		for ; id.Index < 2*chunksPerSegment; id.Index++ {
+			chunk := testutil.Must(title.LoadChunk(t.Context(), id))
+			data := testutil.Must(title.FetchChunk(t.Context(), chunk, nil))
+			expectedStart := time.Duration(id.Index/chunksPerSegment) * 4 * time.Second
+			if len(data) != 250_000 || chunk.Start != expectedStart || chunk.Duration != 4*time.Second || !catalog.IsTrackChunk(data, 0, id) {
+				t.Fatalf("chunk %+v is not 250,000 bytes of the catalog that play for 4 s from %v", chunk, expectedStart)
+			}
+			hashes[chunk.Hash] = true
+		}
+	}
+	testutil.RequireEqual(t, "the number of distinct hashes", len(hashes), 36)
+	if _, err := synthetic.NewRenditionCatalog(1, 1, 24*time.Hour, []float64{200e6}); err == nil {
+		t.Error("a rendition with more chunks than a manifest holds was accepted")
 	}
 }
 
