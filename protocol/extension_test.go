@@ -14,7 +14,7 @@ import (
 func buildRedeemed() *protocol.Redeemed {
 	return &protocol.Redeemed{HasBalance: true, Balance: protocol.Balance{Earned: 9}, Results: []protocol.RedeemResult{
 		{CreditedCount: 2, CreditedIndex: protocol.NewKnownIndex(7)},
-		{Code: protocol.CodeAlreadyFinal, CreditedIndex: protocol.NewKnownIndex(0)},
+		{Code: protocol.CodeAlreadyFinal, CreditedIndex: protocol.NewKnownIndex(0), WasFinalized: true},
 		{Code: protocol.CodeExpired},
 	}}
 }
@@ -80,6 +80,7 @@ func TestCreditedIndexIsANumberOrAbsentInJSON(t *testing.T) {
 	testutil.RequireEqual(t, "JSON", string(testutil.Must(json.Marshal(buildRedeemed().Results))), expected)
 	var decoded []protocol.RedeemResult
 	testutil.RequireNoError(t, json.Unmarshal([]byte(expected), &decoded))
+	decoded[1].WasFinalized = true
 	testutil.RequireEqual(t, "decoded results are equal", slices.Equal(decoded, buildRedeemed().Results), true)
 }
 

@@ -164,6 +164,9 @@ type RedeemResult struct {
 	// CreditedIndex is the number of the chain's tokens that are credited, whoever has submitted them. It is
 	// known with CodeOK, and with CodeAlreadyFinal for ClosedIndexRetention after the chain was closed.
 	CreditedIndex OptionalIndex `json:"credited_index,omitzero"`
+	// WasFinalized states, with CodeAlreadyFinal, that a final redemption has closed the chain, and not a
+	// restore. It lasts until the seal, so a payee that sent one long ago learns that it was applied.
+	WasFinalized bool `json:"-"`
 	// ReceiptTag, with the redemption's index and token, is the next anchor.
 	// It is zero for a final or refused redemption.
 	ReceiptTag payword.Tag `json:"receipt_tag,omitzero"`
@@ -186,12 +189,14 @@ func (m *Redeemed) Transcode(c *codec.Codec) {
 
 // TranscodeExtension implements ExtendedMessage.
 func (m *Redeemed) TranscodeExtension(c *codec.Codec) {
-	hasIndexes := c.HasSuffix(true)
+	isPresent := c.HasSuffix(true)
 	for index := range m.Results {
-		if hasIndexes {
-			m.Results[index].CreditedIndex.Transcode(c)
+		result := &m.Results[index]
+		if isPresent {
+			result.CreditedIndex.Transcode(c)
+			c.Bool(&result.WasFinalized)
 		} else {
-			m.Results[index].CreditedIndex = OptionalIndex{}
+			result.CreditedIndex, result.WasFinalized = OptionalIndex{}, false
 		}
 	}
 }

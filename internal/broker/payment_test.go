@@ -48,6 +48,10 @@ func testPaymentSettles(f *fixture) {
 	final.Anchor = payword.Anchor{Index: 10, Token: interim.Token, Tag: receiptTag}
 	f.redeem(payee, []payword.Redemption{final})
 	redeemed := f.redeem(payee, []payword.Redemption{chain.buildRedemption(30, false)}, protocol.CodeAlreadyFinal)
+	closed := protocol.RedeemResult{Code: protocol.CodeAlreadyFinal, CreditedIndex: protocol.NewKnownIndex(25), WasFinalized: true}
+	if redeemed.Results[0] != closed {
+		f.Errorf("redemption on the closed chain returned %+v, expected %+v", redeemed.Results[0], closed)
+	}
 	if !redeemed.HasBalance || redeemed.Balance.Earned != 25*(price-fee) {
 		f.Errorf("payee has %+v, expected the earnings of 25 tokens", redeemed.Balance)
 	}

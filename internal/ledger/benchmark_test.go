@@ -96,7 +96,7 @@ func (g *loadGenerator) redeemBatch(shard uint16, size int, abandonedFraction fl
 	}
 	g.flushBatch(shard)
 	for _, result := range g.results.Operations {
-		expectEqual(g.t, "credit", result.Credits[0], Credit{TokenCount: 32})
+		expectEqual(g.t, "credit", result.Credits[0], Credit{TokenCount: 32, Index: protocol.NewKnownIndex(32)})
 	}
 	if message, itemCount := g.shards[shard].AppendSettlement(nil, 1-shard, Cursor{}); itemCount > 0 {
 		g.batch.Append(&op.Deliver{Message: message})
@@ -174,7 +174,7 @@ func BenchmarkApply(b *testing.B) {
 	g.runBatchBenchmarks(b, "batch=")
 	for _, viewers := range g.viewers {
 		for _, d := range viewers {
-			d.session, d.sequence = payword.NewClientSession(), 0
+			d.session, d.sequence = g.nameSession(), 0
 			d.applyOpen(d.buildOpen(makeAccountID(2*benchmarkAccountCount+int(d.findShard(d.account))), 1))
 		}
 	}

@@ -103,11 +103,19 @@ func (t *chainTable[Value]) editChain(v *versions, sequence uint64) (*Value, *ch
 		return nil, nil
 	}
 	if v.isShared(block.version) {
-		private := *block
-		private.values, private.version = slices.Clone(block.values), v.current
-		block, t.blocks[position].block = &private, &private
+		block = t.editBlock(v, position)
 	}
 	return &block.values[index], block
+}
+
+// editBlock returns the block at position for writing. It copies a block that a snapshot shares.
+func (t *chainTable[Value]) editBlock(v *versions, position int) *chainBlock[Value] {
+	if shared := t.blocks[position].block; v.isShared(shared.version) {
+		private := *shared
+		private.values, private.version = slices.Clone(shared.values), v.current
+		t.blocks[position].block = &private
+	}
+	return t.blocks[position].block
 }
 
 // ensureBlock returns the position of the block with number, and creates it if necessary.

@@ -86,8 +86,7 @@ type receivedChains struct {
 	survivorCount uint64
 	// firstNumber is that of the generation's first chain, without the incarnation. Lower ones are of a lost override.
 	firstNumber uint64
-	// marks holds the highest credited index of each open chain.
-	marks chainTable[uint16]
+	marks       markTable
 }
 
 func newIssuedChains(generation uint16) issuedChains {
@@ -98,7 +97,7 @@ func newIssuedChains(generation uint16) issuedChains {
 }
 
 func newReceivedChains(generation uint16) receivedChains {
-	return receivedChains{sealProgress: sealProgress{generation: generation}, marks: chainTable[uint16]{tombstone: closedMark}}
+	return receivedChains{sealProgress: sealProgress{generation: generation}, marks: newMarkTable()}
 }
 
 func (p *counterpart) currentIssued() *issuedChains { return &p.issued[len(p.issued)-1] }

@@ -17,7 +17,11 @@ func (s *Shard) advanceServingTime(tick *op.Tick, _ *Result) protocol.Code {
 	if tick.Elapsed < 0 {
 		return protocol.CodeInvalidArgument
 	}
+	previousTime := s.servingTime
 	s.servingTime += min(tick.Elapsed, MaxTick)
+	if s.version >= op.Version5 {
+		s.dropExpiredIndexes(previousTime)
+	}
 	for payerShard := range s.shardCount {
 		for index := range s.counterparts[payerShard].received {
 			s.sealDueEpochs(payerShard, &s.counterparts[payerShard].received[index])

@@ -136,7 +136,15 @@ func (d *device) spendCash(purpose protocol.Purpose, amount int64) Result {
 	return d.applyBatch(d.findShard(d.account), func(b *Batch) { b.Append(NewSpend(d.account, request)) })
 }
 
+// redeemChain is applyRedemption with only the code and the token count of the result.
 func (f *fixture) redeemChain(terms payword.Terms, index uint16, final bool) Credit {
+	credit := f.applyRedemption(terms, index, final)
+	return Credit{Code: credit.Code, TokenCount: credit.TokenCount}
+}
+
+func (f *fixture) nameSession() payword.SessionID { return payword.NewClientSessionAt(f.now) }
+
+func (f *fixture) applyRedemption(terms payword.Terms, index uint16, final bool) Credit {
 	redemptions := []payword.Redemption{{Terms: terms, Index: index, Final: final}}
 	return f.applyBatch(terms.Chain.PayeeShard, func(b *Batch) { b.Redeem(terms.Payee.Account, redemptions) }).Credits[0]
 }

@@ -36,7 +36,8 @@ func buildJoin(session payword.SessionID, sequence uint32) protocol.Open {
 func TestRepeatedJoinGetsThePayeesOfItsFirstAttempt(t *testing.T) {
 	expectRowSize[assignmentRow](t, 160)
 	for firstCount := range protocol.MaxChainsPerJoin + 1 {
-		f, request, otherSession := newJoinFixture(t), buildJoin(payword.NewClientSession(), 1), payword.NewClientSession()
+		f := newJoinFixture(t)
+		request, otherSession := buildJoin(f.nameSession(), 1), f.nameSession()
 		shard := f.shards[f.findShard(joinerAccount)]
 		first := f.applyJoin(request, 1, firstCount)
 		expectEqual(t, "grants", len(first.Grants), firstCount)

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
-	"github.com/novellastream/chunkpay/protocol"
 )
 
 func TestAllowanceThatReturnsThroughASecondAccountPaysNoInvoice(t *testing.T) {
@@ -24,23 +22,6 @@ func TestAllowanceThatReturnsThroughASecondAccountPaysNoInvoice(t *testing.T) {
 		violation = fmt.Errorf("an account that received only allowance paid %d of an invoice", paid)
 	}
 	testutil.ExpectBug(t, "K7", violation)
-}
-
-func TestCopyOfAFirstOpenAfterTheRetentionOpensNoChain(t *testing.T) {
-	d := &device{fixture: newOracleFixture(t), account: payer, session: payword.NewClientSession()}
-	d.fundAccount(payer, payword.Cash, 1e9)
-	first, shard := d.buildOpen(payee, 5), d.shards[0]
-	d.applyOpen(first)
-	d.applyBatch(0, func(b *Batch) { b.Append(&op.StartGeneration{Generation: 1}) })
-	for range 2 * minWriteGroupCount {
-		shard.servingTime += writeRetention / minWriteGroupCount * 2
-		shard.endedSessions.storeRow(shard, d.makeReference(), 0)
-	}
-	var violation error
-	if d.applyOpen(first).Code == protocol.CodeOK {
-		violation = errors.New("the late copy opened a second chain")
-	}
-	testutil.ExpectBug(t, "K2", violation)
 }
 
 func TestEscrowForACrashedPayeeReturnsWithinAnHour(t *testing.T) {

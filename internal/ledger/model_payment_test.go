@@ -19,6 +19,8 @@ type modelChain struct {
 	openedAt time.Duration
 	// window is the sum of the windows of the payer's shard at that time.
 	window time.Duration
+	// indexKeptUntil is the serving time of the payee's shard before which a closed chain must still have its index.
+	indexKeptUntil time.Duration
 }
 
 // packet is a settlement message, or without one, the cursor that answers it.
@@ -130,7 +132,7 @@ func (s *simulation) stepRedeem() {
 	chain := drawElement(s.random, s.chains)
 	terms := chain.terms
 	index, final := uint16(s.random.IntN(int(terms.Length)+1)), s.random.IntN(2) == 0
-	credit := s.redeemChain(terms, index, final)
+	credit := s.applyRedemption(terms, index, final)
 	payeeShard := s.shards[terms.Chain.PayeeShard]
 	switch {
 	case chain.isLost:
@@ -140,12 +142,21 @@ func (s *simulation) stepRedeem() {
 			s.t.Fatalf("chain %v expired after only %v", terms.Chain, age)
 		}
 		chain.final = true
+	case chain.final && !credit.WasFinalized && payeeShard.precedesLastRestore(terms.Chain.Generation):
+		expectEqual(s.t, "credit of a chain that was closed before a restore", credit, Credit{Code: protocol.CodeAlreadyFinal})
 	case chain.final:
-		expectEqual(s.t, "credit of a closed chain", credit, Credit{Code: protocol.CodeAlreadyFinal})
+		expected := Credit{Code: protocol.CodeAlreadyFinal, WasFinalized: true}
+		if credit.Index.IsKnown || payeeShard.servingTime < chain.indexKeptUntil {
+			expected.Index = protocol.NewKnownIndex(chain.mark)
+		}
+		expectEqual(s.t, "credit of a closed chain", credit, expected)
 	default:
 		tokenCount := max(index, chain.mark) - chain.mark
-		expectEqual(s.t, "credit", credit, Credit{TokenCount: tokenCount})
+		expectEqual(s.t, "credit", credit, Credit{TokenCount: tokenCount, Index: protocol.NewKnownIndex(chain.mark + tokenCount)})
 		chain.mark, chain.final = chain.mark+tokenCount, final
+		if final && payeeShard.version >= op.Version5 {
+			chain.indexKeptUntil = payeeShard.servingTime + protocol.ClosedIndexRetention
+		}
 		earned, payee := int64(tokenCount)*int64(terms.Price-terms.Fee), s.accounts[terms.Payee.Account]
 		s.accounts[terms.Payer].addCredit(terms.Class, -int64(tokenCount)*int64(terms.Price))
 		payee.addCredit(terms.Class, earned)

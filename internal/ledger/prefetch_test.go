@@ -14,7 +14,7 @@ func TestOpensMayFollowANewGenerationInOneEntry(t *testing.T) {
 	d := f.startDevice(payer)
 	d.openChain(payee, 1)
 	// Only a client-named session is looked up in the session index.
-	d.session = payword.NewClientSession()
+	d.session = d.nameSession()
 	result := f.applyBatch(0, func(b *Batch) {
 		b.Append(&op.StartGeneration{Generation: 1})
 		for range (prefetchLevelCount + 1) * prefetchWindow {

@@ -9,9 +9,6 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// closedMark is the high-water mark of a closed chain.
-const closedMark = math.MaxUint16
-
 func init() { registerHandler((*Shard).redeemClaims) }
 
 func (s *Shard) redeemClaims(redeem *op.Redeem, result *Result) protocol.Code {
@@ -51,10 +48,8 @@ func (s *Shard) redeemClaim(payeeIndex uint32, payee *accountRow, claim *op.Clai
 		return Credit{Code: protocol.CodeChainLost}
 	}
 	mark, block := received.marks.editChain(&s.versions, claim.Sequence)
-	if mark == nil && s.version >= op.Version4 && received.isClosedByItsWindow(claim.Sequence) {
-		return Credit{Code: protocol.CodeExpired}
-	} else if mark == nil {
-		return Credit{Code: protocol.CodeAlreadyFinal}
+	if mark == nil {
+		return s.refuseClosedChain(received, claim)
 	}
 	tokenCount := max(claim.Index, *mark) - *mark
 	value, fee := int64(tokenCount)*int64(claim.Price), int64(tokenCount)*int64(claim.Fee)
@@ -83,12 +78,33 @@ func (s *Shard) redeemClaim(payeeIndex uint32, payee *accountRow, claim *op.Clai
 		}
 		s.addEarnings(payee, class, value-fee)
 	}
+	index := *mark
 	if claim.Final {
-		item := settlementItem{kind: itemClosed, generation: claim.Generation, sequence: claim.Sequence, value: uint32(*mark)}
-		received.marks.closeChain(mark, block)
-		s.sendItem(claim.PayerShard, item)
+		if s.version >= op.Version5 {
+			closeAndKeepIndex(mark, computeMarkTag(claim.PayerShard, s.servingTime))
+		} else {
+			received.marks.closeChain(mark, block)
+		}
+		s.sendItem(claim.PayerShard, settlementItem{kind: itemClosed, generation: claim.Generation, sequence: claim.Sequence, value: uint32(index)})
 	}
-	return Credit{TokenCount: tokenCount}
+	return Credit{TokenCount: tokenCount, Index: protocol.NewKnownIndex(index)}
+}
+
+// refuseClosedChain answers a claim on a chain of received that is closed but not sealed.
+func (s *Shard) refuseClosedChain(received *receivedChains, claim *op.Claim) Credit {
+	index := received.marks.readClosedIndex(claim.Sequence)
+	if !index.IsKnown && s.version >= op.Version4 && received.isClosedByItsWindow(claim.Sequence) {
+		return Credit{Code: protocol.CodeExpired}
+	}
+	// A restore closes chains too, and the chain that was closed before one may be another with the same ID.
+	if s.precedesLastRestore(claim.Generation) && s.survivors.findRow(claim.PayerShard, claim.Generation, claim.Sequence) == nil {
+		return Credit{Code: protocol.CodeAlreadyFinal}
+	}
+	return Credit{Code: protocol.CodeAlreadyFinal, Index: index, WasFinalized: true}
+}
+
+func (s *state) precedesLastRestore(generation uint16) bool {
+	return len(s.restores) > 0 && generation < s.restores[len(s.restores)-1].generation
 }
 
 // WouldAdvance reports whether redemption, as of now, closes a chain that is open on

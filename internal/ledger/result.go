@@ -55,8 +55,9 @@ type Credit struct {
 	Code protocol.Code
 	// TokenCount is the number of tokens that were not credited before.
 	TokenCount uint16
-	// Index is the chain's high-water mark after the redemption. See protocol.RedeemResult.CreditedIndex.
-	Index protocol.OptionalIndex
+	// Index and WasFinalized are the CreditedIndex and WasFinalized of the protocol.RedeemResult.
+	Index        protocol.OptionalIndex
+	WasFinalized bool
 }
 
 // Cursor is a position in the settlement stream from one shard to another.

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"encoding/binary"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/ledger/op"
@@ -46,41 +45,6 @@ func (s *Shard) startSession(start *op.StartSession, result *Result) protocol.Co
 	result.Session = payword.SessionID{Shard: s.id, Generation: s.generation, Number: uint64(s.sessions.readRow(index).reuseCount)<<32 | uint64(index)}
 	result.Balance = s.readBalance(&row.value)
 	return protocol.CodeOK
-}
-
-// ensureClientSession creates the session of request if its client named it, and it neither exists nor is known to have ended.
-// It replaces no live session: request could then be a delayed copy whose own session was
-// replaced, and would open its chains again.
-func (s *Shard) ensureClientSession(request *op.RequestIdentity) {
-	if s.version < op.Version2 || !request.Session.IsClientSession() {
-		return
-	}
-	if _, found := s.findSession(request); found {
-		return
-	}
-	if _, hasEnded := s.endedSessions.findInMemory(buildSessionKey(request.Account, request.Session.Number)); hasEnded {
-		return
-	}
-	accountIndex, _ := s.ensureAccount(&request.Account)
-	if index, count := s.findLeastRecentSession(accountIndex); count < MaxSessionsPerAccount || s.isExpired(s.sessions.readRow(index)) {
-		s.createSession(accountIndex, request.Session.Number)
-	} else if s.version >= op.Version4 {
-		s.endedSessions.storeRow(s, buildSessionKey(request.Account, request.Session.Number), 0)
-	}
-}
-
-// buildSessionKey returns the key of a client-named session in state.endedSessions.
-func buildSessionKey(account payword.AccountID, name uint64) Reference {
-	binary.LittleEndian.PutUint64(account[8:], binary.LittleEndian.Uint64(account[8:])^name)
-	return Reference(account)
-}
-
-// recordEndedSession keeps the name, if any, of the session at index, whose row is about to be lost.
-func (s *Shard) recordEndedSession(index uint32) {
-	if s.version >= op.Version4 && index < s.sessionNames.rowCount && *s.sessionNames.readRow(index) != 0 {
-		account := s.accounts.readRow(s.sessions.readRow(index).accountIndex).key
-		s.endedSessions.storeRow(s, buildSessionKey(account, *s.sessionNames.readRow(index)), 0)
-	}
 }
 
 // createSession returns the row of a new session. name is 0 unless the client named it.

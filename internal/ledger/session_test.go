@@ -74,7 +74,8 @@ func TestLateCopyOfAFirstOpenStartsNoEndedSession(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			d := &device{fixture: newOracleFixture(t), account: payer, session: payword.NewClientSession()}
+			d := &device{fixture: newOracleFixture(t), account: payer}
+			d.session = d.nameSession()
 			d.fundAccount(payer, payword.Cash, 1e9)
 			first := d.buildOpen(payee, 5)
 			sendAndEnd(d, first)

@@ -147,6 +147,8 @@ type state struct {
 	sessionNames table[uint64]
 	// endedSessions has the client-named sessions that have lost their row or were refused, from op.Version4. Its values are 0.
 	endedSessions recentTable[uint8]
+	// sessionTimeLimits is zero before op.Version5.
+	sessionTimeLimits sessionTimeLimits
 	// sessionCursor is the next session row to examine for reuse.
 	sessionCursor uint32
 	sessionIndex  sessionIndex

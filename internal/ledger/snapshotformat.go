@@ -81,6 +81,7 @@ func (s *state) Transcode(c *codec.Codec) {
 	}
 	if s.version >= op.Version5 {
 		s.transcodeAlignment(c)
+		s.sessionTimeLimits.transcode(c)
 		s.writers.transcode(c)
 		c.Uint16(&s.confirmedGeneration)
 		s.transcodeChainCounts(c)

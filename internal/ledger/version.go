@@ -34,6 +34,9 @@ func (s *Shard) upgrade(upgrade *op.Upgrade, result *Result) protocol.Code {
 		// The current epoch may have skipped numbers between its chains, so it must get no chainCount.
 		s.endEpochs()
 	}
+	if s.version < op.Version5 && upgrade.Version >= op.Version5 {
+		s.startSessionTimeLimits()
+	}
 	s.version = upgrade.Version
 	return protocol.CodeOK
 }

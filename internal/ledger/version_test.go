@@ -81,7 +81,7 @@ func TestEveryOperationHasAHandlerAndWaitsForItsVersion(t *testing.T) {
 func TestClientNamedSessionStartsWithItsFirstOpen(t *testing.T) {
 	f := newFixture(t, 1)
 	f.fundAccount(payer, payword.Cash, 1e9)
-	d := &device{fixture: f, account: payer, session: payword.NewClientSession()}
+	d := &device{fixture: f, account: payer, session: f.nameSession()}
 	first := d.buildOpen(payee, 5)
 	expectEqual(t, "code before the upgrade", d.applyOpen(first).Code, protocol.CodeUnknownSession)
 	f.upgradeShards()
@@ -104,7 +104,7 @@ func TestDelayedOpenDoesNotRestartAReplacedSession(t *testing.T) {
 	f := newFixture(t, 1)
 	f.upgradeShards()
 	f.fundAccount(payer, payword.Cash, 1e9)
-	d := &device{fixture: f, account: payer, session: payword.NewClientSession()}
+	d := &device{fixture: f, account: payer, session: f.nameSession()}
 	first := d.buildOpen(payee, 5)
 	d.applyOpen(first)
 	f.serveFor(time.Second)
@@ -115,7 +115,7 @@ func TestDelayedOpenDoesNotRestartAReplacedSession(t *testing.T) {
 	expectEqual(t, "escrow", f.getBalance(payer).Escrow, 500)
 
 	f.serveFor(DefaultPolicy().SessionTimeout + time.Second)
-	later := &device{fixture: f, account: payer, session: payword.NewClientSession()}
+	later := &device{fixture: f, account: payer, session: f.nameSession()}
 	expectEqual(t, "code once the account's sessions have expired", later.applyOpen(later.buildOpen(payee, 5)).Code, protocol.CodeOK)
 }
 
@@ -123,7 +123,7 @@ func TestDelayedCopiesInAClientNamedSessionNeverSpendTwice(t *testing.T) {
 	f := newFixture(t, 1)
 	f.upgradeShards()
 	f.fundAccount(payer, payword.Cash, 1e9)
-	session := payword.NewClientSession()
+	session := f.nameSession()
 	for range 2 {
 		d := &device{fixture: f, account: payer, session: session}
 		d.applyOpen(d.buildOpen(payee, 5))

@@ -86,11 +86,15 @@ func (m *model) checkRedemption(redemption *payword.Redemption, result *ledger.R
 	terms, credit := &redemption.Terms, result.Credits[0]
 	chain := m.chains[terms.Chain]
 	m.count("redemption " + credit.Code.String())
-	expected := ledger.Credit{TokenCount: max(redemption.Index, chain.highWaterMark) - chain.highWaterMark}
+	mark := max(redemption.Index, chain.highWaterMark)
+	expected := ledger.Credit{TokenCount: mark - chain.highWaterMark, Index: protocol.NewKnownIndex(mark)}
 	if credit.Code == protocol.CodeExpired && m.now-chain.openedAt >= spendWindow+redemptionWindow {
 		expected, chain.final = ledger.Credit{Code: protocol.CodeExpired}, true
 	} else if chain.final {
-		expected = ledger.Credit{Code: protocol.CodeAlreadyFinal}
+		expected = ledger.Credit{Code: protocol.CodeAlreadyFinal, WasFinalized: true}
+		if credit.Index.IsKnown {
+			expected.Index = protocol.NewKnownIndex(chain.highWaterMark)
+		}
 	}
 	if credit != expected {
 		m.failf("redemption of index %d on chain %v with state %+v returned %+v, expected %+v", redemption.Index, terms.Chain, *chain, credit, expected)

@@ -117,7 +117,8 @@ func encodeRedeemed(w *worker, p *proposal, r *request, result *ledger.Result, c
 		} else if redeemResult.Code == protocol.CodeOK {
 			credit := result.Credits[creditIndex]
 			creditIndex++
-			redeemResult.Code, redeemResult.CreditedCount, redeemResult.CreditedIndex = credit.Code, credit.TokenCount, credit.Index
+			redeemResult.Code, redeemResult.CreditedCount = credit.Code, credit.TokenCount
+			redeemResult.CreditedIndex, redeemResult.WasFinalized = credit.Index, credit.WasFinalized
 			if credit.Code != protocol.CodeOK {
 				redeemResult.ReceiptTag = payword.Tag{}
 			}
