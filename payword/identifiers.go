@@ -1,6 +1,7 @@
 package payword
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
@@ -41,6 +42,9 @@ func NewAccountIDDeriver(accountKey []byte) func(subject string) AccountID {
 func (a AccountID) Shard(shardCount uint16) uint16 {
 	return uint16(binary.LittleEndian.Uint32(a[:]) % uint32(shardCount))
 }
+
+// Compare orders accounts by their bytes.
+func (a AccountID) Compare(other AccountID) int { return bytes.Compare(a[:], other[:]) }
 
 func (a AccountID) String() string { return hex.EncodeToString(a[:]) }
 

@@ -2,11 +2,13 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/retry"
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/rpc/clusterclock"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
@@ -21,6 +23,9 @@ const (
 	maxPolledBrokerCount = 3
 )
 
+// firstClockRetries applies until the first agreed time, for which logins wait.
+var firstClockRetries = retry.Policy{InitialDelay: 20 * time.Millisecond, MaxDelay: time.Second, Timeout: retry.NoTimeout}
+
 // newFallbackClock returns the mtls.Network.ReadFallbackClock that belongs to clock: the local time if that is not
 // in use, and otherwise one that has followed no jump. A jump may precede the first answer of a broker.
 func newFallbackClock(clock *clusterclock.Clock) func() time.Time {
@@ -34,29 +39,43 @@ func newFallbackClock(clock *clusterclock.Clock) func() time.Time {
 }
 
 // followClock keeps s.clock at the time on which the brokers agree, until ctx ends.
-// With a wrong time the gateway would refuse every login, and a balancer would send it all new viewers.
+// With a wrong time the gateway would refuse every login, or accept expired ones.
 func (s *Server) followClock(ctx context.Context) {
-	var nextPollAt time.Time
-	for wasAgreed := false; ctx.Err() == nil; _ = sleep.For(ctx, clockReviewInterval) {
+	for s.router.Metadata() == nil {
+		if sleep.For(ctx, firstClockRetries.InitialDelay) != nil {
+			return
+		}
+	}
+	pollInterval, err := retry.Do(ctx, firstClockRetries, func() (time.Duration, error) { return s.updateClock(ctx) })
+	if err != nil {
+		return
+	}
+	s.logins.hasAgreedTime.Store(true)
+	polledAt, wasAgreed := time.Now(), true
+	for sleep.For(ctx, clockReviewInterval) == nil {
 		_, isAgreed := s.clock.Read()
-		metadata, hasJumped := s.router.Metadata(), wasAgreed && !isAgreed
-		if metadata == nil || !hasJumped && time.Now().Before(nextPollAt) {
+		if hasJumped := wasAgreed && !isAgreed; !hasJumped && time.Since(polledAt) < pollInterval {
 			continue
 		}
-		offsets := s.pollBrokerClocks(ctx, metadata.Brokers)
-		// Each answer stands for a majority, so it counts twice and the local clock only breaks a tie.
-		offset, hasMajority := s.clock.RecordOffsets(slices.Repeat(offsets, 2), 2, 1+2*len(offsets))
-		if offset != 0 {
-			s.logger.Error("the local clock differs from the time of the brokers", "offset", offset)
-		}
-		if nextPollAt = time.Now().Add(clockRetryInterval); hasMajority && offset == 0 {
-			nextPollAt = time.Now().Add(clockPollInterval)
-		}
-		if hasMajority {
-			s.clock.recordReference()
-		}
+		pollInterval, _ = s.updateClock(ctx) // The clock keeps the last agreed time.
+		polledAt = time.Now()
 		_, wasAgreed = s.clock.Read()
 	}
+}
+
+// updateClock returns the time until the next call, also with an error.
+func (s *Server) updateClock(ctx context.Context) (time.Duration, error) {
+	offsets := s.pollBrokerClocks(ctx, s.router.Metadata().Brokers)
+	// Each answer stands for a majority, so it counts twice and the local clock only breaks a tie.
+	offset, hasMajority := s.clock.RecordOffsets(slices.Repeat(offsets, 2), 2, 1+2*len(offsets))
+	if !hasMajority {
+		return clockRetryInterval, fmt.Errorf("no majority among the times of %d brokers", len(offsets))
+	}
+	if offset != 0 {
+		s.logger.Error("the local clock differs from the time of the brokers", "offset", offset)
+		return clockRetryInterval, nil
+	}
+	return clockPollInterval, nil
 }
 
 // pollBrokerClocks returns the agreed times of a few brokers less the local time.

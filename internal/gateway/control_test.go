@@ -11,7 +11,6 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/gateway/gatewaytest"
-	"github.com/novellastream/chunkpay/internal/rpc/clusterclock"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 )
@@ -51,8 +50,10 @@ func TestGatewayThatWithdrawsForLackOfKeysTellsItsBrokers(t *testing.T) {
 	metadata.Directory.Gateways = []string{f.Cluster.Gateways[0].Address}
 	var isReported atomic.Bool
 	go runFakeBroker(t.Context(), keyless, brokerListener, metadata, func(payload []byte) { isReported.CompareAndSwap(false, string(payload) == wire.PingWithdrawn) })
-	server := testutil.Must(newServer(t.Context(), keyless, config.Identity{Role: config.RoleGateway, ID: 2},
-		gatewaytest.ListenOnLoopback(t), gatewaytest.ListenOnLoopback(t), slog.New(slog.DiscardHandler), clusterclock.New(nil)))
+	server := testutil.Must(newServer(t.Context(), Options{
+		Cluster: keyless, Identity: config.Identity{Role: config.RoleGateway, ID: 2}, Logger: slog.New(slog.DiscardHandler),
+		Listener: gatewaytest.ListenOnLoopback(t), AdminListener: gatewaytest.ListenOnLoopback(t),
+	}))
 	ctx, cancel := context.WithCancel(t.Context())
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()

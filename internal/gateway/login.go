@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync/atomic"
 
 	"github.com/novellastream/chunkpay/internal/base/httpjson"
 	"github.com/novellastream/chunkpay/internal/config"
@@ -18,31 +19,36 @@ import (
 // loginVerifier turns tokens into logins.
 type loginVerifier struct {
 	*auth.Verifier
-	// laterVerifier accepts a token whose nbf shows that the later of the times in clock is correct.
-	laterVerifier *auth.Verifier
-	clock         *loginClock
-	accountKey    []byte
+	accountKey []byte
+	// hasAgreedTime is set once the brokers have told the gateway their time.
+	hasAgreedTime atomic.Bool
 }
 
-func loadLoginVerifier(ctx context.Context, cluster *config.Cluster, clock *loginClock) (*loginVerifier, error) {
+func loadLoginVerifier(ctx context.Context, cluster *config.Cluster, clock *clusterclock.Clock) (*loginVerifier, error) {
 	accountKey, keyErr := cluster.LoadAccountKey()
 	verifier, verifierErr := cluster.LoadLoginVerifier(ctx)
 	if err := errors.Join(keyErr, verifierErr); err != nil {
 		return nil, err
 	}
-	return &loginVerifier{verifier.WithClock(clock.readExpiryTime), verifier.WithClock(clock.readLaterTime), clock, accountKey}, nil
+	verifier.ReadClock = clock.Now
+	return &loginVerifier{Verifier: verifier, accountKey: accountKey}, nil
+}
+
+// checkTime fails while the gateway has only its own clock, which may be wrong in either direction.
+func (l *loginVerifier) checkTime() *protocol.Error {
+	if l.hasAgreedTime.Load() {
+		return nil
+	}
+	return protocol.Errorf(protocol.CodeUnavailable, "the gateway has not learned the time from a broker yet")
 }
 
 func (l *loginVerifier) verifyLogin(token string) (hub.Login, *protocol.Error) {
-	claims, refusal := l.VerifyToken(token)
-	if refusal != nil && refusal.Reason == protocol.CodeUnauthenticated && l.clock.readLaterTime().Sub(l.clock.readExpiryTime()) > clusterclock.Tolerance {
-		claims, refusal = l.laterVerifier.VerifyToken(token)
-	}
-	if refusal != nil {
+	if refusal := l.checkTime(); refusal != nil {
 		return hub.Login{}, refusal
 	}
-	if claims.IssuedAt != nil {
-		l.clock.recordIssueTime(claims.IssuedAt.Time)
+	claims, refusal := l.VerifyToken(token)
+	if refusal != nil {
+		return hub.Login{}, refusal
 	}
 	return hub.Login{Account: payword.DeriveAccountID(l.accountKey, claims.Subject), Claims: claims}, nil
 }

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/rpc/clusterclock"
+	"github.com/novellastream/chunkpay/internal/gateway/freezes"
 )
 
 // Options configures Run.
@@ -21,12 +21,16 @@ type Options struct {
 	Logger        *slog.Logger
 	// ReadClock returns the wall time of the host. The default is time.Now.
 	ReadClock func() time.Time
+	// FrozenLists is the table that the process shares with its host, or nil if it is the only one.
+	FrozenLists *freezes.Table
+	// ReceivesFrozenLists is true if the caller fills FrozenLists. Otherwise the process reads them from the ledger.
+	ReceivesFrozenLists bool
 }
 
 // Run serves as one gateway process until ctx ends, and then drains it.
 func Run(ctx context.Context, options Options) error {
 	defer options.Listener.Close()
-	server, err := newServer(ctx, options.Cluster, options.Identity, options.Listener, options.AdminListener, options.Logger, clusterclock.New(options.ReadClock))
+	server, err := newServer(ctx, options)
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -28,6 +29,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/config/keystore"
 	"github.com/novellastream/chunkpay/internal/gateway/acceptors"
 	"github.com/novellastream/chunkpay/internal/gateway/conn"
+	"github.com/novellastream/chunkpay/internal/gateway/freezes"
 	"github.com/novellastream/chunkpay/internal/gateway/hoststate"
 	"github.com/novellastream/chunkpay/internal/gateway/hub"
 	"github.com/novellastream/chunkpay/internal/gateway/readiness"
@@ -59,7 +61,10 @@ type Server struct {
 	router      *router.Router
 	control     controlClient
 	logins      *loginVerifier
-	clock       *loginClock
+	clock       *clusterclock.Clock
+	frozenLists *freezes.Table
+	// frozenPoller is nil if another process of the host fills frozenLists.
+	frozenPoller *freezes.Poller
 
 	// member is the public listener if the host has several processes, and otherwise nil.
 	member        *acceptors.Member
@@ -74,14 +79,12 @@ type Server struct {
 }
 
 // newServer loads the keys and connects to the brokers. The caller must call serve.
-// listener is a *net.TCPListener or an *acceptors.Member.
-func newServer(ctx context.Context, cluster *config.Cluster, identity config.Identity,
-	listener, adminListener net.Listener, logger *slog.Logger, clock *clusterclock.Clock,
-) (*Server, error) {
+func newServer(ctx context.Context, options Options) (*Server, error) {
+	cluster, identity, listener, logger := options.Cluster, options.Identity, options.Listener, options.Logger
+	clock := clusterclock.New(options.ReadClock)
 	network, networkErr := mtls.LoadNetwork(cluster, identity)
 	ticketSecret, ticketErr := cluster.LoadTicketKey()
-	expiryClock := &loginClock{Clock: clock}
-	logins, loginErr := loadLoginVerifier(ctx, cluster, expiryClock)
+	logins, loginErr := loadLoginVerifier(ctx, cluster, clock)
 	if err := errors.Join(networkErr, ticketErr, loginErr); err != nil {
 		return nil, err
 	}
@@ -91,17 +94,22 @@ func newServer(ctx context.Context, cluster *config.Cluster, identity config.Ide
 	}
 	network.ReadClock, network.ReadFallbackClock = clock.Now, newFallbackClock(clock)
 	s := &Server{
-		clock: expiryClock, logger: logger, shardCount: cluster.ShardCount, registry: prometheus.NewRegistry(), logins: logins,
-		adminListener: adminListener, hostState: hoststate.Open(cluster, identity),
+		clock: clock, logger: logger, shardCount: cluster.ShardCount, registry: prometheus.NewRegistry(), logins: logins,
+		adminListener: options.AdminListener, hostState: hoststate.Open(cluster, identity),
 		exchange: readiness.NewExchange(cluster, ticketSecret, formatHostID(listener)),
 	}
 	s.metrics = telemetry.NewMetrics(s.registry)
 	s.hub = hub.New(hub.Options{
 		Settings: &cluster.Gateway, ShardCount: cluster.ShardCount, Metrics: s.metrics,
-		VerifyLogin: logins.verifyLogin, PeerTicketKey: peerTicketKey, ReadClocks: expiryClock.readTimes,
-		FrozenPageTimeout: 3 * time.Second, // Long enough for an election.
+		VerifyLogin: logins.verifyLogin, PeerTicketKey: peerTicketKey, ReadClock: clock.Now,
+		FrozenListTimeout: 3 * time.Second, // Long enough for an election.
 	})
 	s.hub.ApplyHostState(s.hostState.Read())
+	s.frozenLists = cmp.Or(options.FrozenLists, freezes.NewTable(cluster.ShardCount))
+	if !options.ReceivesFrozenLists {
+		s.frozenPoller = freezes.NewPoller(s.frozenLists)
+		s.hub.ReceiveFrozenPage = s.frozenPoller.ReceivePage
+	}
 	s.connections, err = conn.NewServer(conn.Options{Cluster: cluster, Listener: listener, TicketSecret: ticketSecret, Hub: s.hub, Logger: logger, IsReady: s.isReady})
 	if err != nil {
 		return nil, err
@@ -171,6 +179,7 @@ func (s *Server) serve(ctx context.Context) error {
 	})
 	var followers sync.WaitGroup
 	followers.Go(func() { s.followClock(ctx) })
+	followers.Go(func() { s.followFreezes(ctx) })
 	followers.Go(func() { s.followReadiness(ctx) })
 	followers.Go(func() { s.followHostState(ctx, s.control.network.Identity == config.PoolIdentity) })
 	s.runTimers(ctx)
@@ -191,6 +200,19 @@ func (s *Server) serve(ctx context.Context) error {
 		return err
 	}
 	return nil
+}
+
+// followFreezes passes the frozen accounts to the hub until ctx ends.
+func (s *Server) followFreezes(ctx context.Context) {
+	var poller sync.WaitGroup
+	defer poller.Wait()
+	if s.frozenPoller != nil {
+		poller.Go(func() { s.frozenPoller.Run(ctx, s.router) })
+	}
+	_ = s.frozenLists.FollowLists(ctx, func(list *freezes.List) error { // It returns only the error of ctx.
+		s.hub.ApplyFrozenList(list.Shard, list.Accounts)
+		return nil
+	})
 }
 
 func (s *Server) runTimers(ctx context.Context) {

@@ -5,6 +5,8 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
+	"net/rpc"
+	"net/rpc/jsonrpc"
 	"sync"
 	"testing"
 	"time"
@@ -16,7 +18,6 @@ import (
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/gateway/conn"
 	"github.com/novellastream/chunkpay/internal/gateway/gatewaytest"
-	"github.com/novellastream/chunkpay/internal/rpc/clusterclock"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/protocol"
@@ -46,7 +47,9 @@ func startClusterFixture(t *testing.T, configure func(*config.Cluster)) *serverF
 		identity := config.Identity{Role: config.RoleGateway, ID: node.ID}
 		adminListener := tls.NewListener(f.Listeners[node.AdminAddress], testutil.Must(mtls.LoadNetwork(f.Cluster, identity)).AdminServerTLS())
 		testutil.RequireNoError(t, conn.ConfigureListener("tcp", node.Address, testutil.Must(f.Listeners[node.Address].SyscallConn())))
-		server := testutil.Must(newServer(ctx, f.Cluster, identity, f.Listeners[node.Address], adminListener, slog.New(slog.DiscardHandler), clusterclock.New(nil)))
+		server := testutil.Must(newServer(ctx, Options{
+			Cluster: f.Cluster, Identity: identity, Listener: f.Listeners[node.Address], AdminListener: adminListener, Logger: slog.New(slog.DiscardHandler),
+		}))
 		f.servers = append(f.servers, server)
 		goroutines.Go(func() {
 			if err := server.serve(ctx); err != nil {
@@ -56,7 +59,7 @@ func startClusterFixture(t *testing.T, configure func(*config.Cluster)) *serverF
 		testutil.WaitUntil(t, gatewaytest.Timeout, "the gateway has a leader", func() bool {
 			server.hub.Lock()
 			defer server.hub.Unlock()
-			return server.router.CountServedShards() > 0 && server.hub.CountTrackers() > 0
+			return server.router.CountServedShards() > 0 && server.hub.CountTrackers() > 0 && server.logins.hasAgreedTime.Load()
 		})
 	}
 	return f
@@ -66,6 +69,7 @@ func startClusterFixture(t *testing.T, configure func(*config.Cluster)) *serverF
 // shard's number as cash, and answers Redeem with one result per redemption.
 func runFakeBroker(ctx context.Context, cluster *config.Cluster, listener net.Listener, metadata *wire.Metadata, observePing func(payload []byte)) {
 	network := testutil.Must(mtls.LoadNetwork(cluster, config.Identity{Role: config.RoleBroker, ID: 1}))
+	metadata.Brokers = []wire.BrokerAddress{{ID: 1, Address: listener.Addr().String()}}
 	leadership := make([]byte, cluster.ShardCount)
 	for shard := range leadership {
 		leadership[shard] = 1
@@ -78,12 +82,16 @@ func runFakeBroker(ctx context.Context, cluster *config.Cluster, listener net.Li
 		}
 		go func() {
 			defer raw.Close()
-			connection, _, err := network.AcceptNode(ctx, raw, wire.BatchProtocol)
+			connection, _, err := network.AcceptNode(ctx, raw, wire.BatchProtocol, wire.ControlProtocol)
 			if err != nil {
-				return // A gateway also asks for the time, which this broker lacks as release 0.4 does.
+				return
+			}
+			if mtls.GetProtocol(connection) == wire.ControlProtocol {
+				answerTimeQuery(connection)
+				return
 			}
 			link := &fakeTrackerConnection{connection: connection}
-			// Pages for another connection can call Flush before Connect has returned.
+			// Signals from another connection can call Flush before Connect has returned.
 			link.mutex.Lock()
 			link.session = service.Connect(link)
 			link.mutex.Unlock()
@@ -107,20 +115,19 @@ func runFakeBroker(ctx context.Context, cluster *config.Cluster, listener net.Li
 					continue
 				default:
 				}
-				if _, err = connection.Write(output); kind == wire.PacketHello {
-					publishNoFrozenAccounts(service, cluster.ShardCount)
-				}
+				_, err = connection.Write(output)
 			}
 		}()
 	}
 }
 
-func publishNoFrozenAccounts(service *tracker.Service, shardCount uint16) {
-	publisher := tracker.NewFrozenPublisher(service)
-	for shard := range shardCount {
-		publisher.PublishShard(shard, shardCount, nil, wire.FrozenPosition{}, time.Now())
+// answerTimeQuery serves one call of wire.ControlProtocol, if it asks for the time.
+func answerTimeQuery(connection net.Conn) {
+	server := jsonrpc.NewServerCodec(connection)
+	var request rpc.Request
+	if server.ReadRequestHeader(&request) == nil && request.ServiceMethod == wire.ControlPrefix+wire.MethodReadAgreedTime {
+		_ = server.WriteResponse(&rpc.Response{Seq: request.Seq}, wire.ControlAnswer[time.Time]{Result: time.Now()}) // The gateway asks again.
 	}
-	publisher.SendPages()
 }
 
 // fakeTrackerConnection writes the output of session to a gateway.
@@ -151,6 +158,8 @@ func answerBatch(payload []byte) []byte {
 		var redeem protocol.Redeem
 		if request.Type() == protocol.TypeGetBalance {
 			reply = &protocol.Balance{Cash: int64(shard)}
+		} else if request.Type() == wire.TypeListFrozen {
+			reply = &wire.FrozenListed{Digest: []byte{0}}
 		} else if request.Decode(&redeem) == nil {
 			reply = &protocol.Redeemed{Results: make([]protocol.RedeemResult, len(redeem.Redemptions)), HasBalance: true, Balance: protocol.Balance{Cash: int64(shard)}}
 		}

@@ -32,6 +32,8 @@ func (s *Server) checkReadiness() (string, error) {
 		return "", fmt.Errorf("the gateway reaches %s, and %s reaches more, or equally many different ones", shards, withdrawal.AlternateHost)
 	case s.router.Metadata() == nil:
 		return "", errors.New(hub.NewNoMetadataError().Message)
+	case s.logins.checkTime() != nil:
+		return "", errors.New(s.logins.checkTime().Message)
 	case withdrawal != nil:
 		return "", cmp.Or(s.logins.CheckLoaded(), fmt.Errorf("the login keys cannot be fetched, and %s has newer ones", withdrawal.AlternateHost))
 	}
@@ -49,7 +51,7 @@ func (s *Server) readOwnState() readiness.OwnState {
 	isCongested := s.hub.IsCongested() || s.connections.IsThrottling()
 	return readiness.OwnState{
 		State: readiness.State{
-			IsReady:          hasKeys && !s.draining.Load() && s.withdrawal.Load() == nil && s.router.Metadata() != nil,
+			IsReady:          hasKeys && !s.draining.Load() && s.withdrawal.Load() == nil && s.logins.checkTime() == nil,
 			ServedShardCount: len(servedShards), ServedShardsDigest: readiness.DigestShards(servedShards),
 			Occupancy: occupancy, IsCongested: isCongested,
 			KeysDigest: keys.DocumentDigest, UsableKeysDigest: keys.Digest, KeysAge: time.Since(keys.FetchedAt),

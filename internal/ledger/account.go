@@ -174,7 +174,9 @@ func (a *account) checkStanding() protocol.Code {
 
 func (s *Shard) setFrozen(freeze *op.SetFrozen, result *Result) protocol.Code {
 	_, row := s.ensureAccount(&freeze.Account)
-	s.frozen.setFrozen(freeze.Account, freeze.Frozen)
+	if wasFrozen := row.value.flags&flagFrozen != 0; wasFrozen != freeze.Frozen {
+		s.frozen.recordChange(freeze.Account, freeze.Frozen)
+	}
 	row.value.flags &^= flagFrozen
 	if freeze.Frozen {
 		row.value.flags |= flagFrozen

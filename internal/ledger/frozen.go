@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"crypto/sha256"
+	"crypto/subtle"
 	"maps"
 	"slices"
 
@@ -10,42 +12,58 @@ import (
 // frozenIndex holds the IDs of the accounts with flagFrozen. It is derived from the
 // accounts, so it is in neither a snapshot nor the state hash.
 type frozenIndex struct {
-	accounts map[payword.AccountID]struct{}
-	// revision increases whenever accounts may have changed. It is local to the process.
-	revision uint64
+	// sorted is replaced, never modified.
+	sorted []payword.AccountID
+	// changes has the new flag of each account that has changed since sorted was built.
+	// A series of freezes would take quadratic time if each one were inserted into sorted.
+	changes map[payword.AccountID]bool
+	// digest is the XOR of the hashes of the frozen IDs, so it depends on no order.
+	digest [sha256.Size]byte
 }
 
-func (f *frozenIndex) setFrozen(id payword.AccountID, isFrozen bool) {
-	if f.revision++; !isFrozen {
-		delete(f.accounts, id)
-		return
+// recordChange must be called only if the flag of id has changed.
+func (f *frozenIndex) recordChange(id payword.AccountID, isFrozen bool) {
+	if f.changes == nil {
+		f.changes = make(map[payword.AccountID]bool)
 	}
-	if f.accounts == nil {
-		f.accounts = make(map[payword.AccountID]struct{})
+	f.changes[id] = isFrozen
+	hash := sha256.Sum256(id[:])
+	subtle.XORBytes(f.digest[:], f.digest[:], hash[:])
+}
+
+// mergeChanges moves changes into sorted.
+func (f *frozenIndex) mergeChanges() {
+	merged, rest := make([]payword.AccountID, 0, len(f.sorted)+len(f.changes)), f.sorted
+	for _, id := range slices.SortedFunc(maps.Keys(f.changes), payword.AccountID.Compare) {
+		index, wasFrozen := slices.BinarySearchFunc(rest, id, payword.AccountID.Compare)
+		merged, rest = append(merged, rest[:index]...), rest[index:]
+		if wasFrozen {
+			rest = rest[1:]
+		}
+		if f.changes[id] {
+			merged = append(merged, id)
+		}
 	}
-	f.accounts[id] = struct{}{}
+	f.sorted, f.changes = append(merged, rest...), nil
 }
 
 // replaceState installs replacement, and derives the frozen accounts from it.
 func (s *Shard) replaceState(replacement *state) {
-	s.state, s.frozen = *replacement, frozenIndex{revision: s.frozen.revision + 1}
+	s.state, s.frozen = *replacement, frozenIndex{}
 	for index := range s.accounts.rowCount {
 		if row := s.accounts.readRow(index); row.value.flags&flagFrozen != 0 {
-			s.frozen.setFrozen(row.key, true)
+			s.frozen.recordChange(row.key, true)
 		}
 	}
 }
 
-// FrozenRevision returns a number that increases whenever the result of ListFrozen may change.
-func (s *Shard) FrozenRevision() uint64 {
+// ListFrozen returns the frozen accounts in ascending order, and a digest that depends only on them.
+// Callers do not modify accounts.
+func (s *Shard) ListFrozen() (accounts []payword.AccountID, digest []byte) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.frozen.revision
-}
-
-// ListFrozen returns the frozen accounts, in no order.
-func (s *Shard) ListFrozen() []payword.AccountID {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.Collect(maps.Keys(s.frozen.accounts))
+	if len(s.frozen.changes) > 0 {
+		s.frozen.mergeChanges()
+	}
+	return s.frozen.sorted, slices.Clone(s.frozen.digest[:])
 }

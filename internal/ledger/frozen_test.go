@@ -1,6 +1,9 @@
 package ledger
 
 import (
+	"bytes"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -9,22 +12,36 @@ import (
 )
 
 func TestFrozenListFollowsFreezesSnapshotsAndResets(t *testing.T) {
-	f, frozen, thawed := newFixture(t, 1), makeAccountID(1), makeAccountID(2)
-	for _, freeze := range []op.SetFrozen{{Account: frozen, Frozen: true}, {Account: thawed, Frozen: true}, {Account: thawed}} {
-		f.applyBatch(0, func(b *Batch) { b.Append(&freeze) })
-	}
-	shard, revision := f.shards[0], uint64(0)
-	expectFrozen := func(expected ...payword.AccountID) {
+	const seed = 1
+	t.Log("seed", seed)
+	f, random := newFixture(t, 1), rand.New(rand.NewPCG(seed, 0))
+	shard, frozen, listsByDigest := f.shards[0], map[payword.AccountID]bool{}, map[string][]payword.AccountID{}
+	expectFrozen := func(expected []payword.AccountID) (digest []byte) {
 		t.Helper()
-		if actual := shard.ListFrozen(); !slices.Equal(actual, expected) || shard.FrozenRevision() <= revision {
-			t.Errorf("ListFrozen = %v at revision %d, expected %v at a revision above %d", actual, shard.FrozenRevision(), expected, revision)
+		actual, digest := shard.ListFrozen()
+		if !slices.Equal(actual, expected) {
+			t.Fatalf("ListFrozen = %v, expected %v", actual, expected)
 		}
-		revision = shard.FrozenRevision()
+		if earlier, exists := listsByDigest[string(digest)]; exists && !slices.Equal(earlier, actual) {
+			t.Fatalf("lists %v and %v both have digest %x", earlier, actual, digest)
+		}
+		listsByDigest[string(digest)] = actual
+		return digest
 	}
-	expectFrozen(frozen)
-	snapshot := encodeSnapshot(t, shard.Snapshot())
-	shard.Reset()
-	expectFrozen()
-	restoreShard(t, shard, snapshot)
-	expectFrozen(frozen)
+	for range 100 {
+		for range random.IntN(5) {
+			freeze := op.SetFrozen{Account: makeAccountID(1 + random.IntN(6)), Frozen: random.IntN(2) == 0}
+			f.applyBatch(0, func(b *Batch) { b.Append(&freeze) })
+			frozen[freeze.Account] = freeze.Frozen
+		}
+		maps.DeleteFunc(frozen, func(_ payword.AccountID, isFrozen bool) bool { return !isFrozen })
+		expected := slices.SortedFunc(maps.Keys(frozen), payword.AccountID.Compare)
+		digest, snapshot := expectFrozen(expected), encodeSnapshot(t, shard.Snapshot())
+		shard.Reset()
+		expectFrozen(nil)
+		restoreShard(t, shard, snapshot)
+		if restored := expectFrozen(expected); !bytes.Equal(restored, digest) {
+			t.Fatalf("digest is %x after a restore of the snapshot, expected %x", restored, digest)
+		}
+	}
 }

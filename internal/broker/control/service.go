@@ -69,7 +69,7 @@ func NewService(options Options) (*Service, error) {
 // Run performs the background work until ctx ends.
 func (c *Service) Run(ctx context.Context) {
 	var goroutines sync.WaitGroup
-	for _, run := range []func(context.Context){c.gateways.run, c.followMembers, c.followGateways, c.followErasures, c.publishFrozenAccounts, c.flushSpools, c.maintainHistory, c.maintainIndex} {
+	for _, run := range []func(context.Context){c.gateways.run, c.followMembers, c.followGateways, c.followErasures, c.flushSpools, c.maintainHistory, c.maintainIndex} {
 		goroutines.Go(func() { run(ctx) })
 	}
 	goroutines.Wait()

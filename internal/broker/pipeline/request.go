@@ -53,6 +53,8 @@ type requestHandler struct {
 	replyType protocol.Type
 	// isBrokerOnly is false for a viewer's request.
 	isBrokerOnly bool
+	// isPeriodic is true for a request that a gateway sends without a viewer.
+	isPeriodic bool
 	// needsTariff refuses the message while the broker lacks the prices or the key.
 	needsTariff bool
 	// decode reads the body into p. For a write, it sets r.definition.
@@ -100,6 +102,9 @@ var requestHandlers = [256]*requestHandler{
 	protocol.TypeRetireHandles: {
 		name: "retire_handles", replyType: protocol.TypeHandlesRetired, decode: decodeRetireHandles, encodeReply: encodeHandlesRetired,
 	},
+	wire.TypeListFrozen: {
+		name: "list_frozen", replyType: wire.TypeFrozenListed, isPeriodic: true, decode: decodeListFrozen, encodeReply: encodeFrozenListed,
+	},
 	op.TypeRequest: {
 		name: "service", replyType: op.TypeOutcome, isBrokerOnly: true,
 		decode: decodeServiceRequest, propose: proposeServiceRequest, encodeReply: encodeOutcome,
@@ -128,7 +133,7 @@ func (p *proposal) decode(limits *accountLimits, now time.Time) {
 			})
 			r := &p.requests[len(p.requests)-1]
 			// The admin API reads balances with the request of a viewer.
-			hasViewerRequest = hasViewerRequest || r.handler != nil && !r.handler.isBrokerOnly && batch.connection.kind != kindPrivileged
+			hasViewerRequest = hasViewerRequest || r.handler != nil && !r.handler.isBrokerOnly && !r.handler.isPeriodic && batch.connection.kind != kindPrivileged
 			var demand demand
 			if demand, r.failure = p.decodeRequest(r, message.Body()); r.failure != nil {
 				continue
@@ -182,6 +187,8 @@ type read struct {
 	account   payword.AccountID
 	state     op.AccountState
 	result    *ledger.Result
+	// frozen replaces the other fields for a wire.ListFrozen.
+	frozen *frozenRead
 }
 
 func (p *proposal) addRead(r *request, operation op.Operation) {
@@ -190,9 +197,12 @@ func (p *proposal) addRead(r *request, operation op.Operation) {
 
 func (p *proposal) executeReads() {
 	for index := range p.reads {
-		if r := &p.reads[index]; r.operation == nil {
+		switch r := &p.reads[index]; {
+		case r.frozen != nil:
+			r.frozen.accounts, r.frozen.digest = p.shard.Ledger.ListFrozen()
+		case r.operation == nil:
 			r.state = p.shard.Ledger.Account(r.account)
-		} else {
+		default:
 			r.result = new(p.shard.Ledger.Read(r.operation))
 		}
 	}

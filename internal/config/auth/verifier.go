@@ -52,13 +52,6 @@ func NewVerifier(keys KeySet, rules Rules) *Verifier {
 	return v
 }
 
-// WithClock returns a Verifier with the same keys and rules, and with readClock as its ReadClock.
-func (v *Verifier) WithClock(readClock func() time.Time) *Verifier {
-	other := NewVerifier(v.KeySet, v.rules)
-	other.ReadClock = readClock
-	return other
-}
-
 // VerifyToken returns the claims of token, or a refusal that names the cause. With a
 // remote key set, it may wait for a few seconds.
 func (v *Verifier) VerifyToken(token string) (*Claims, *protocol.Error) {

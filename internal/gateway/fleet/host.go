@@ -18,6 +18,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/gateway"
 	"github.com/novellastream/chunkpay/internal/gateway/acceptors"
 	"github.com/novellastream/chunkpay/internal/gateway/conn"
+	"github.com/novellastream/chunkpay/internal/gateway/freezes"
 	"github.com/novellastream/chunkpay/internal/gateway/hoststate"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
 	"github.com/novellastream/chunkpay/internal/rpc/registry"
@@ -130,6 +131,7 @@ func RunHost(ctx context.Context, options Options) error {
 
 // RunWorker is one child process of RunHost. It writes its own admin address, on
 // loopback, to output. It drains when input ends, so it never outlives its parent.
+// The lists of frozen accounts follow on the output of one process, and on the input of the others.
 func RunWorker(ctx context.Context, options Options, index int, input io.Reader, output io.Writer) error {
 	if err := gateway.TuneRuntime(&options.Cluster.Gateway); err != nil {
 		return err
@@ -148,12 +150,17 @@ func RunWorker(ctx context.Context, options Options, index int, input io.Reader,
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	frozenLists, receivesLists := freezes.NewTable(options.Cluster.ShardCount), index != pollingWorkerIndex
 	go func() {
-		_, _ = io.Copy(io.Discard, input) // Any end of the input has the same meaning.
+		_ = frozenLists.ReceiveLists(input) // Any end of the input has the same meaning.
 		cancel()
 	}()
+	if !receivesLists {
+		go func() { _ = frozenLists.SendLists(ctx, output) }() // It fails only if the parent has ended.
+	}
 	return gateway.Run(ctx, gateway.Options{
 		Cluster: options.Cluster, Identity: options.Identity, Listener: member,
 		AdminListener: adminListener, Logger: slog.With("gateway", options.Identity.ID, "pid", os.Getpid()),
+		FrozenLists: frozenLists, ReceivesFrozenLists: receivesLists,
 	})
 }

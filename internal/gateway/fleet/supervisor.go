@@ -25,6 +25,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/httpserver"
 	"github.com/novellastream/chunkpay/internal/base/sys/utilization"
 	"github.com/novellastream/chunkpay/internal/gateway/acceptors"
+	"github.com/novellastream/chunkpay/internal/gateway/freezes"
 	"github.com/novellastream/chunkpay/internal/gateway/hoststate"
 	"github.com/novellastream/chunkpay/internal/rpc/registry"
 )
@@ -53,8 +54,9 @@ func superviseWorkers(ctx context.Context, options Options, state *hoststate.Sto
 		<-ctx.Done()
 		return acceptorGroup.StopListening()
 	})
+	frozenLists := freezes.NewTable(options.Cluster.ShardCount)
 	for index := range options.ProcessCount {
-		w := &worker{command: options.WorkerCommand, acceptors: acceptorGroup, index: index, logger: logger}
+		w := &worker{command: options.WorkerCommand, acceptors: acceptorGroup, index: index, frozenLists: frozenLists, logger: logger}
 		s.workers = append(s.workers, w)
 		group.Go(func() error { return w.supervise(working) })
 	}

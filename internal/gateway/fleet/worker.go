@@ -12,11 +12,13 @@ import (
 	"os/exec"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/gateway/acceptors"
+	"github.com/novellastream/chunkpay/internal/gateway/freezes"
 	"github.com/novellastream/chunkpay/internal/gateway/hub"
 	"github.com/novellastream/chunkpay/internal/rpc/pacing"
 )
@@ -33,6 +35,8 @@ const (
 	stopTimeout = hub.MaxDrainTime + 8*time.Second
 	// restartDelay limits the restarts of a process that keeps failing.
 	restartDelay = time.Second
+	// pollingWorkerIndex is the process that reads the frozen accounts from the ledger for the host.
+	pollingWorkerIndex = 0
 )
 
 var workerClient = &http.Client{Timeout: requestTimeout, Transport: &http.Transport{}}
@@ -43,7 +47,9 @@ type worker struct {
 	// index is that of the process among acceptors.
 	acceptors *acceptors.Group
 	index     int
-	logger    *slog.Logger
+	// frozenLists is shared by all workers of the host.
+	frozenLists *freezes.Table
+	logger      *slog.Logger
 	// adminAddress is nil unless the process runs and has answered.
 	adminAddress atomic.Pointer[string]
 	hasStarted   atomic.Bool
@@ -85,21 +91,18 @@ func (w *worker) runProcess(ctx context.Context) error {
 		return err
 	}
 	running, endRunning := context.WithCancel(context.WithoutCancel(ctx))
-	watched := make(chan struct{})
-	go func() {
-		defer close(watched)
-		w.watchProcess(running, process.Process, output)
-	}()
+	var watcher sync.WaitGroup
+	watcher.Go(func() { w.watchProcess(running, process.Process, input, output) })
 	err := process.Wait()
 	w.acceptors.RecordExit(w.index)
 	endRunning()
-	<-watched
+	watcher.Wait()
 	w.adminAddress.Store(nil)
 	return errors.Join(fmt.Errorf("process %d exited", process.Process.Pid), err)
 }
 
-// watchProcess publishes the admin address of process, and kills it if it hangs.
-func (w *worker) watchProcess(running context.Context, process *os.Process, output io.Reader) {
+// watchProcess publishes the admin address of process, relays the frozen accounts, and kills it if it hangs.
+func (w *worker) watchProcess(running context.Context, process *os.Process, input io.Writer, output io.Reader) {
 	killProcess := func() {
 		w.logger.Error("a gateway process does not answer, and is killed", "pid", process.Pid)
 		_ = process.Kill() // It may have just exited.
@@ -107,8 +110,20 @@ func (w *worker) watchProcess(running context.Context, process *os.Process, outp
 	startTimer := time.AfterFunc(startTimeout, killProcess)
 	defer startTimer.Stop()
 	// If the process ends first, the probes fail and running ends.
-	line, _ := bufio.NewReader(output).ReadString('\n')
+	bufferedOutput := bufio.NewReader(output)
+	line, _ := bufferedOutput.ReadString('\n')
 	address := strings.TrimSpace(line)
+	// The next process starts after the relay has ended, so no list of this one can replace a later list.
+	var relay sync.WaitGroup
+	defer relay.Wait()
+	relay.Go(func() {
+		// Either call ends with the process.
+		if w.index == pollingWorkerIndex {
+			_ = w.frozenLists.ReceiveLists(bufferedOutput)
+		} else {
+			_ = w.frozenLists.SendLists(running, input)
+		}
+	})
 	for failureCount := 0; running.Err() == nil; _ = sleep.For(running, pacing.FindAlignedDelay(time.Now(), probeInterval)) {
 		if w.acceptors.IsLive(w.index) {
 			startTimer.Stop()

@@ -2,48 +2,20 @@ package hub
 
 import (
 	"bytes"
-	"fmt"
-	"maps"
+	"slices"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/gateway/hoststate"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
-	"github.com/novellastream/chunkpay/protocol"
 )
-
-// frozenPage is the latest wire.FrozenPage of one number.
-type frozenPage struct {
-	readAtMillis int64
-	// position is zero for a broker of release 0.4.
-	position wire.FrozenPosition
-	accounts map[payword.AccountID]struct{}
-}
-
-// precedes reports whether p comes from a former leader. The date alone does not tell, because a clock may be wrong.
-// Nor does the position, which a rollback of all disks lowers.
-func (p *frozenPage) precedes(other *frozenPage) bool {
-	order, limitMillis := bytes.Compare(p.position[:], other.position[:]), other.readAtMillis
-	if order < 0 && p.position.SharesGeneration(other.position) {
-		limitMillis += wire.MaxFormerLeaderLead.Milliseconds()
-	}
-	return order <= 0 && p.readAtMillis < limitMillis
-}
-
-// continuationKey holds the fields of a wire.FrozenPage that continues another.
-type continuationKey struct {
-	number       uint32
-	readAtMillis int64
-}
 
 // accessPolicy decides which accounts may use peers.
 type accessPolicy struct {
 	hub *Hub
-	// frozenPages is keyed by wire.FrozenPage.Number.
-	frozenPages map[uint32]frozenPage
-	// continuations wait for their page.
-	continuations map[continuationKey][]payword.AccountID
+	// frozenLists has, for each shard whose list has arrived, its frozen accounts in ascending order.
+	frozenLists map[uint16][]payword.AccountID
 	// firstMetadataAt is on the clock of Hub.now.
 	firstMetadataAt time.Duration
 	hostState       hoststate.State
@@ -58,72 +30,48 @@ func (a *accessPolicy) arePeersEnabled(id payword.AccountID) bool {
 }
 
 func (a *accessPolicy) isFrozen(id payword.AccountID) bool {
-	_, isFrozen := a.frozenPages[wire.FindFrozenPage(id, a.hub.ShardCount)].accounts[id]
+	_, isFrozen := slices.BinarySearchFunc(a.frozenLists[id.Shard(a.hub.ShardCount)], id, payword.AccountID.Compare)
 	return isFrozen
 }
 
-func (a *accessPolicy) hasFrozenPage(id payword.AccountID) bool {
-	_, hasPage := a.frozenPages[wire.FindFrozenPage(id, a.hub.ShardCount)]
-	return hasPage
+func (a *accessPolicy) hasFrozenList(id payword.AccountID) bool {
+	_, hasList := a.frozenLists[id.Shard(a.hub.ShardCount)]
+	return hasList
 }
 
-// awaitsFrozenPage reports whether the gateway has just started, and cannot tell yet whether id is frozen.
-func (a *accessPolicy) awaitsFrozenPage(id payword.AccountID) bool {
-	return a.hub.now-a.firstMetadataAt < a.hub.FrozenPageTimeout && !a.hasFrozenPage(id)
+// awaitsFrozenList reports whether the gateway has just started, and cannot tell yet whether id is frozen.
+func (a *accessPolicy) awaitsFrozenList(id payword.AccountID) bool {
+	return a.hub.now-a.firstMetadataAt < a.hub.FrozenListTimeout && !a.hasFrozenList(id)
 }
 
-// joinContinuations adds the continuations that have preceded page to its accounts.
-func (a *accessPolicy) joinContinuations(page *wire.FrozenPage) {
-	for number := page.Number + wire.FrozenContinuationStep; ; number += wire.FrozenContinuationStep {
-		accounts, exists := a.continuations[continuationKey{number, page.ReadAtMillis}]
-		if !exists {
-			break
+// ApplyFrozenList replaces the frozen accounts of shard, and tells the viewers that this affects.
+// accounts is in ascending order, and is not modified afterwards. It takes the mutex.
+func (h *Hub) ApplyFrozenList(shard uint16, accounts []payword.AccountID) {
+	h.Update(func() {
+		previous := h.access.frozenLists[shard]
+		h.access.frozenLists[shard] = accounts
+		if h.metadata != nil && h.access.differInViewer(previous, accounts) {
+			h.access.updateWelcomes(false)
 		}
-		page.Accounts = append(page.Accounts, accounts...)
-	}
-	maps.DeleteFunc(a.continuations, func(key continuationKey, _ []payword.AccountID) bool {
-		return key.number%wire.FrozenContinuationStep == page.Number && key.readAtMillis <= page.ReadAtMillis
+		h.tickets.retryDeferredRequests()
 	})
 }
 
-// handleFrozenPage stores a page, and tells the viewers that it affects.
-func (a *accessPolicy) handleFrozenPage(message protocol.RawMessage) error {
-	var received wire.FrozenPage
-	if err := codec.Decode(message.Body(), &received); err != nil {
-		return fmt.Errorf("page of frozen accounts: %w", err)
+// differInViewer reports whether an account that the gateway knows is in only one of two ascending lists.
+func (a *accessPolicy) differInViewer(first, second []payword.AccountID) bool {
+	for len(first) > 0 && len(second) > 0 {
+		order := first[0].Compare(second[0])
+		if order > 0 {
+			first, second = second, first
+		}
+		if order == 0 {
+			second = second[1:]
+		} else if a.hub.Accounts.HasAccount(first[0]) {
+			return true
+		}
+		first = first[1:]
 	}
-	if received.Number >= wire.FrozenContinuationStep {
-		a.continuations[continuationKey{received.Number, received.ReadAtMillis}] = received.Accounts
-		return nil
-	}
-	previous, page := a.frozenPages[received.Number], frozenPage{readAtMillis: received.ReadAtMillis}
-	if positions := a.continuations[continuationKey{received.Number + wire.FrozenPositionStep, received.ReadAtMillis}]; len(positions) == 1 {
-		page.position = wire.FrozenPosition(positions[0])
-	}
-	if a.joinContinuations(&received); page.precedes(&previous) {
-		return nil
-	}
-	if len(received.Accounts) > 0 {
-		page.accounts = make(map[payword.AccountID]struct{}, len(received.Accounts))
-	}
-	affectsViewer := false
-	for _, id := range received.Accounts {
-		_, wasFrozen := previous.accounts[id]
-		affectsViewer = affectsViewer || !wasFrozen && a.hub.Accounts.HasAccount(id)
-		page.accounts[id] = struct{}{}
-		delete(previous.accounts, id)
-	}
-	for id := range previous.accounts {
-		affectsViewer = affectsViewer || a.hub.Accounts.HasAccount(id)
-	}
-	if a.frozenPages[received.Number] = page; affectsViewer && a.hub.metadata != nil {
-		a.updateWelcomes(false)
-	}
-	// A leader sends all pages of its shard together.
-	if len(a.frozenPages)%wire.FrozenPagesPerShard == 0 {
-		a.hub.tickets.retryDeferredRequests()
-	}
-	return nil
+	return slices.ContainsFunc(first, a.hub.Accounts.HasAccount) || slices.ContainsFunc(second, a.hub.Accounts.HasAccount)
 }
 
 // ApplyHostState installs the latest rollout order.

@@ -34,8 +34,8 @@ type Options struct {
 	Metrics    *telemetry.Metrics
 	// PeerTicketKey signs each protocol.Ticket.
 	PeerTicketKey ed25519.PrivateKey
-	// ReadClocks returns the time that all gateways share, and the one by which logins expire. By default both are time.Now.
-	ReadClocks func() (wallTime, loginTime time.Time)
+	// ReadClock returns the time on which the brokers agree. The default is time.Now.
+	ReadClock func() time.Time
 	// VerifyLogin may block. The hub calls it without its mutex.
 	VerifyLogin func(token string) (Login, *protocol.Error)
 	// SubmitRequest has the contract of [router.Router.Submit].
@@ -48,9 +48,11 @@ type Options struct {
 	// HoldTime is how long output may wait for other replies to the same viewer. If
 	// it is not 0, the I/O layer repeats FlushOutput while HasOutput is true.
 	HoldTime time.Duration
-	// FrozenPageTimeout is how long after the first metadata a ticket waits for the list of frozen accounts.
+	// FrozenListTimeout is how long after the first metadata a ticket waits for the list of frozen accounts.
 	// From then on, it is refused until the list arrives.
-	FrozenPageTimeout time.Duration
+	FrozenListTimeout time.Duration
+	// ReceiveFrozenPage, if not nil, takes each message of type wire.TypeFrozenPage. It must not take the mutex.
+	ReceiveFrozenPage func(protocol.RawMessage) error
 }
 
 // Hub is the message logic of a gateway. It performs no I/O of its own.
@@ -63,10 +65,10 @@ type Hub struct {
 
 	mutex     sync.Mutex
 	startTime time.Time
-	// wallTime, loginTime and now, the monotonic time since startTime, are read once per lock.
-	wallTime, loginTime time.Time
-	now                 time.Duration
-	closed              bool
+	// wallTime and now, the monotonic time since startTime, are read once per lock.
+	wallTime time.Time
+	now      time.Duration
+	closed   bool
 	// metadata is nil until a broker has been reached.
 	metadata *wire.Metadata
 	viewers  viewerTable
@@ -92,11 +94,11 @@ type Hub struct {
 
 // New returns a hub without viewers or trackers.
 func New(options Options) *Hub {
-	if options.ReadClocks == nil {
-		options.ReadClocks = func() (time.Time, time.Time) { now := time.Now(); return now, now }
+	if options.ReadClock == nil {
+		options.ReadClock = time.Now
 	}
 	h := &Hub{Options: options, startTime: time.Now(), Accounts: budget.NewTable(options.Settings), viewers: viewerTable{route: drawRoute()}, trackers: trackerclient.New()}
-	h.access = accessPolicy{hub: h, frozenPages: make(map[uint32]frozenPage), continuations: make(map[continuationKey][]payword.AccountID)}
+	h.access = accessPolicy{hub: h, frozenLists: make(map[uint16][]payword.AccountID)}
 	h.joins = joinTable{hub: h, byRequestID: make(map[uint32]*join)}
 	h.releases = releaser{hub: h, releasedOpens: make(map[requestKey][]protocol.PeerID)}
 	h.outbox.hub, h.logins.hub, h.swarms.hub, h.searches.hub, h.backpressure.hub = h, h, h, h, h
@@ -110,7 +112,7 @@ func New(options Options) *Hub {
 // Lock takes the mutex and reads the clocks.
 func (h *Hub) Lock() {
 	h.mutex.Lock()
-	h.wallTime, h.loginTime = h.ReadClocks()
+	h.wallTime = h.ReadClock()
 	h.now = time.Since(h.startTime)
 	h.Accounts.SetTime(h.now)
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/novellastream/chunkpay/internal/gateway/gatewaytest"
 	"github.com/novellastream/chunkpay/internal/gateway/telemetry"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
-	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -75,8 +74,8 @@ func (fleet *fleetFixture) addGateway() *hubFixture {
 		ScheduleFlush: func() { f.outbox.flushOutput() },
 	})
 	f.ApplyMetadata(gatewaytest.NewMetadata(1, 100))
-	for number := range uint32(f.ShardCount) * wire.FrozenPagesPerShard {
-		f.access.frozenPages[number] = frozenPage{} // No account is frozen.
+	for shard := range f.ShardCount {
+		f.ApplyFrozenList(shard, nil)
 	}
 	fleet.connectGateway(f)
 	time.Sleep(time.Second)

@@ -6,9 +6,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
-	"github.com/novellastream/chunkpay/internal/broker/tracker"
 	"github.com/novellastream/chunkpay/internal/gateway/gatewaytest"
-	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -164,13 +162,10 @@ func TestTicketStatesWhatTheGatewayHasChecked(t *testing.T) {
 				Premium: premium, ExpiresAt: time.Now().Add(lifetime).Unix(), Signature: issued.Ticket.Signature,
 			})
 		}
-		clear(f.access.frozenPages)
+		clear(f.access.frozenLists)
 		alice.send(request)
 		alice.expectRefusal(protocol.CodeUnavailable)
-		publisher := tracker.NewFrozenPublisher(f.fleet.services[0])
-		publisher.PublishShard(deriveTestAccount("alice").Shard(f.ShardCount), f.ShardCount, nil, wire.FrozenPosition{}, time.Now())
-		publisher.SendPages()
-		f.fleet.deliverItems()
+		f.ApplyFrozenList(deriveTestAccount("alice").Shard(f.ShardCount), nil)
 		expectTicket(false, protocol.MaxTicketLifetime)
 		alice.send(newPremiumAnnounce("alice", time.Minute))
 		expectTicket(true, time.Minute)

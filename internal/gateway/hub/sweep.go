@@ -66,7 +66,7 @@ func (s *sweeper) checkViewer(v *viewer) {
 	case silence >= protocol.IdleTimeout && silence >= s.findIdleTimeout():
 		s.hub.removeViewer(v, causeIdle)
 		return
-	case s.hub.loginTime.Unix()-loginGraceSeconds >= v.loginExpiresAt:
+	case s.hub.wallTime.Unix()-loginGraceSeconds >= v.loginExpiresAt:
 		s.hub.rejectViewer(v, 0, protocol.NewError(protocol.CodeLoginExpired))
 		return
 	}

@@ -5,7 +5,6 @@ import (
 	"crypto/hkdf"
 	"crypto/sha256"
 	"slices"
-	"time"
 
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -24,7 +23,7 @@ func DerivePeerTicketKey(ticketSecret []byte) (ed25519.PrivateKey, error) {
 type ticketIssuer struct {
 	hub             *Hub
 	unsignedTickets []unsignedTicket
-	// deferredRequests wait for accessPolicy.awaitsFrozenPage to become false.
+	// deferredRequests wait for accessPolicy.awaitsFrozenList to become false.
 	deferredRequests []ticketRequest
 }
 
@@ -62,11 +61,11 @@ func (t *ticketIssuer) issueTicket(request ticketRequest) *protocol.Error {
 	if refusal := v.checkMembership(); refusal != nil {
 		return refusal
 	}
-	if t.hub.access.awaitsFrozenPage(v.account.ID) {
+	if t.hub.access.awaitsFrozenList(v.account.ID) {
 		t.deferredRequests = append(t.deferredRequests, request)
 		return nil
 	}
-	if !t.hub.access.hasFrozenPage(v.account.ID) {
+	if !t.hub.access.hasFrozenList(v.account.ID) {
 		return &protocol.Error{
 			Reason: protocol.CodeUnavailable, RetryAfterMillis: 1000,
 			Message: "the account's shard has had no leader since the gateway started, so the account may be frozen",
@@ -74,7 +73,7 @@ func (t *ticketIssuer) issueTicket(request ticketRequest) *protocol.Error {
 	}
 	ticket := protocol.Ticket{
 		Account: v.account.ID, Key: request.Key, Title: protocol.DigestTitle(v.membership.Announce.Title), Premium: v.membership.Announce.Premium,
-		ExpiresAt: min(t.hub.wallTime.Add(protocol.MaxTicketLifetime).Unix(), v.loginExpiresAt+int64(t.hub.wallTime.Sub(t.hub.loginTime)/time.Second)),
+		ExpiresAt: min(t.hub.wallTime.Add(protocol.MaxTicketLifetime).Unix(), v.loginExpiresAt),
 	}
 	if ticket.Premium {
 		if t.hub.hasEntitlementExpired(v) {

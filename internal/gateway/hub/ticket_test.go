@@ -36,10 +36,10 @@ func TestTicketsShareASignatureWhileTheirViewersAwaitTheLedger(t *testing.T) {
 	})
 }
 
-func TestTicketHasTheSharedTimeIfLoginsExpireByAnother(t *testing.T) {
+func TestTicketHasTheAgreedTime(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {
-		const offset = 5 * time.Hour
-		f.ReadClocks = func() (time.Time, time.Time) { return time.Now().Add(offset), time.Now() }
+		const offset = -5 * time.Hour
+		f.ReadClock = func() time.Time { return time.Now().Add(offset) }
 		alice := f.joinSwarm("alice")
 		var issued protocol.TicketIssued
 		alice.send(new(protocol.IssueTicket))

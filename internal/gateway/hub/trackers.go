@@ -58,7 +58,9 @@ func (h *Hub) handleItem(link *trackerclient.Link, peer protocol.PeerID, message
 		}
 		h.signals.deliverSignal(link, peer, &relay)
 	case message.Type() == wire.TypeFrozenPage:
-		return h.access.handleFrozenPage(message)
+		if h.ReceiveFrozenPage != nil {
+			return h.ReceiveFrozenPage(message)
+		}
 	case message.Type() == wire.TypeRouteConflict:
 		if wire.FindRoute(peer) == h.viewers.route {
 			h.changeRoute()

@@ -1,72 +1,85 @@
 package wire
 
 import (
-	"encoding/binary"
-	"time"
+	"bytes"
+	"slices"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
+// Types of the ledger request with which a gateway reads the frozen accounts of a shard, and of its reply.
 const (
-	// FrozenPagesPerShard is the number of pages over which a shard's accounts are spread.
-	FrozenPagesPerShard = 64
-	// MaxFrozenPerPage keeps a FrozenPage within one message.
-	MaxFrozenPerPage = 4000
-	// A page with more accounts has continuations, which precede it and have its ReadAtMillis. The
-	// Number of each is FrozenContinuationStep above the last. A gateway of release 0.4 never reads them.
-	FrozenContinuationStep = (1 << 16) * FrozenPagesPerShard
-	// MaxFrozenContinuationCount allows 260 million accounts in a shard.
-	MaxFrozenContinuationCount = frozenPositionIndex - 2
-	// A page is also preceded by one with its ReadAtMillis, a Number that is FrozenPositionStep
-	// higher, and a FrozenPosition as its only account. A broker of release 0.4 sends none.
-	FrozenPositionStep  = frozenPositionIndex * FrozenContinuationStep
-	frozenPositionIndex = 1<<32/FrozenContinuationStep - 1
+	TypeListFrozen protocol.Type = iota + 86
+	TypeFrozenListed
 )
 
-// MaxFormerLeaderLead bounds how far the date of a former leader's page can exceed that of its successor's.
-const MaxFormerLeaderLead = 30 * time.Second
+const (
+	// MaxFrozenPerMessage keeps a FrozenListed within one message.
+	MaxFrozenPerMessage = 4000
+	maxFrozenDigestSize = 32
+)
 
-// FrozenPosition orders the states of a shard without a clock, by bytes.Compare.
-type FrozenPosition payword.AccountID
-
-// NewFrozenPosition returns the position of a shard that has applied entryCount entries.
-func NewFrozenPosition(generation uint16, entryCount uint64) (position FrozenPosition) {
-	binary.BigEndian.PutUint16(position[:], generation)
-	binary.BigEndian.PutUint64(position[2:], entryCount)
-	return position
-}
-
-// SharesGeneration reports whether both positions are known, and in one generation.
-func (p FrozenPosition) SharesGeneration(other FrozenPosition) bool {
-	return p != FrozenPosition{} && other != FrozenPosition{} && [2]byte(p[:]) == [2]byte(other[:])
-}
-
-// FindFrozenPage returns the FrozenPage.Number of account.
-func FindFrozenPage(account payword.AccountID, shardCount uint16) uint32 {
-	// The first four bytes select the shard.
-	return uint32(account.Shard(shardCount))*FrozenPagesPerShard + uint32(account[4])%FrozenPagesPerShard
-}
-
-// FrozenPage lists all frozen accounts of one page. The leader of its shard sends it to
-// each gateway as a tracker item with peer ID 0, which gateways of release 0.3 ignore.
-type FrozenPage struct {
-	Number uint32
-	// ReadAtMillis is in Unix milliseconds. With the FrozenPosition, it keeps the page of a
-	// former leader from replacing a later one.
-	ReadAtMillis int64
-	Accounts     []payword.AccountID
+// ListFrozen is a linearizable read. Its batch selects the shard, and its account has no meaning.
+type ListFrozen struct {
+	// KnownDigest is empty, or the Digest of the list that the sender has. If that is current, the reply has no accounts.
+	KnownDigest []byte
+	// Start is the lowest account to list.
+	Start payword.AccountID
 }
 
 // Type implements protocol.Message.
-func (*FrozenPage) Type() protocol.Type { return TypeFrozenPage }
+func (*ListFrozen) Type() protocol.Type { return TypeListFrozen }
 
 // Transcode implements protocol.Message.
-func (m *FrozenPage) Transcode(c *codec.Codec) {
-	c.Uint32(&m.Number)
-	c.Int64(&m.ReadAtMillis)
-	for index := range codec.List(c, "frozen accounts", &m.Accounts, MaxFrozenPerPage) {
-		c.Array(m.Accounts[index][:])
+func (m *ListFrozen) Transcode(c *codec.Codec) {
+	c.Bytes("known digest", &m.KnownDigest, maxFrozenDigestSize)
+	c.Array(m.Start[:])
+}
+
+// FrozenListed answers ListFrozen.
+type FrozenListed struct {
+	// Digest identifies the shard's whole list, and is never empty.
+	Digest []byte
+	// Accounts is in ascending order.
+	Accounts []payword.AccountID
+	// HasMore is true if the list continues with the account Next.
+	HasMore bool
+	Next    payword.AccountID
+}
+
+// Type implements protocol.Message.
+func (*FrozenListed) Type() protocol.Type { return TypeFrozenListed }
+
+// Transcode implements protocol.Message.
+func (m *FrozenListed) Transcode(c *codec.Codec) {
+	c.Bytes("digest", &m.Digest, maxFrozenDigestSize)
+	TranscodeFrozenAccounts(c, &m.Accounts)
+	c.Bool(&m.HasMore)
+	if m.HasMore {
+		c.Array(m.Next[:])
 	}
+}
+
+// TranscodeFrozenAccounts codes at most MaxFrozenPerMessage accounts.
+func TranscodeFrozenAccounts(c *codec.Codec, accounts *[]payword.AccountID) {
+	for index := range codec.List(c, "frozen accounts", accounts, MaxFrozenPerMessage) {
+		c.Array((*accounts)[index][:])
+	}
+}
+
+// AnswerListFrozen returns the reply to request for a shard whose frozen accounts, in ascending order, have digest.
+func AnswerListFrozen(request *ListFrozen, accounts []payword.AccountID, digest []byte) *FrozenListed {
+	reply := &FrozenListed{Digest: digest}
+	if bytes.Equal(request.KnownDigest, digest) {
+		return reply
+	}
+	start, _ := slices.BinarySearchFunc(accounts, request.Start, payword.AccountID.Compare)
+	end := min(start+MaxFrozenPerMessage, len(accounts))
+	reply.Accounts = accounts[start:end]
+	if end < len(accounts) {
+		reply.HasMore, reply.Next = true, accounts[end]
+	}
+	return reply
 }

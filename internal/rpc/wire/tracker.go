@@ -23,6 +23,7 @@ const (
 	TypeLeave
 	TypeRelay
 	TypeSeedOffer
+	// TypeFrozenPage is sent only by a broker of release 0.5; see package freezes.
 	TypeFrozenPage
 )
 
