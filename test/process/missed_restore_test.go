@@ -40,8 +40,10 @@ func (h *harness) runCommandIn(directory, line string) (string, error) {
 }
 
 // postDeposit returns the status of one deposit request, as billing sends it without the cluster's configuration.
-func (h *harness) postDeposit(token, account string) int {
-	connection := h.connectAdmin(0)
+func (h *harness) postDeposit(token, account string) int { return h.postDepositTo(0, token, account) }
+
+func (h *harness) postDepositTo(brokerIndex int, token, account string) int {
+	connection := h.connectAdmin(brokerIndex)
 	connection.token = token
 	connection.sendRequest(http.MethodPost, "/v1/deposits", account, `{"items": [{"account": "`+account+`", "amount": 500, "class": "cash", "reference": "`+account+`"}]}`)
 	response, err := http.ReadResponse(bufio.NewReader(connection), nil)

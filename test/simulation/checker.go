@@ -21,13 +21,16 @@ type history struct {
 	digests []uint64
 	// acknowledgedCount is the number of entries through the last acknowledged one.
 	acknowledgedCount uint64
-	leaderByTerm      map[uint64]core.NodeID
+	// entryByIndex holds the applied entries, of which the last has lastAppliedIndex.
+	entryByIndex     map[uint64][]byte
+	lastAppliedIndex uint64
+	leaderByTerm     map[uint64]core.NodeID
 }
 
 func newChecker(s *simulation) checker {
 	c := checker{simulation: s, requests: map[string]*request{}, model: newModel(s)}
 	for range s.layout.GroupCount {
-		c.histories = append(c.histories, history{leaderByTerm: map[uint64]core.NodeID{}})
+		c.histories = append(c.histories, history{entryByIndex: map[uint64][]byte{}, leaderByTerm: map[uint64]core.NodeID{}})
 	}
 	return c
 }
@@ -46,6 +49,7 @@ func (c *checker) checkEntry(m *machine, index uint64, entry []byte, proposalCon
 		return
 	}
 	h.digests = append(h.digests, m.progress.Digest)
+	h.entryByIndex[index], h.lastAppliedIndex = entry, index
 	if proposed.refused || proposed.committed {
 		c.failf("group %d applied at index %d a proposal that was refused (%t) or applied before (%t)", m.group, index, proposed.refused, proposed.committed)
 	}

@@ -67,6 +67,7 @@ func (s *simulation) injectFaults(duration time.Duration) {
 	s.faultsActive = true
 	for end := s.now + duration; s.now < end; s.runFor(s.drawDuration(0, maxGap)) {
 		s.recordRepairedServers()
+		s.checkSurvivingDisks()
 		choose(s, s.servers...).takeBackup()
 		target := choose(s, s.servers...)
 		if p := s.chooseContact(core.GroupID(s.random.IntN(s.layout.GroupCount))); p != nil && s.drawBool(0.4) {

@@ -27,6 +27,11 @@ var plantedBugs = []struct{ name, file, original, replacement string }{
 		"if silent := r.listSilentNodes(); len(silent) > 1 {\nreturn\n} else if len(silent) == 1 {\nr.recovery.replies[silent[0]] = &recoveryReply{}\n}"},
 	{"heartbeat commits an unconfirmed log", "replica/core/recovery.go", "if heartbeat.commit <= m.confirmedIndex {", "if true {"},
 	{"wiped node recreates its replica", "replica/core/group.go", "own.BootNonce == g.core.bootNonce", "own.ID != 0"},
+
+	{"import stops at the commit index of a majority", "replica/core/survivors.go",
+		"LastIndex: last.Index}", "LastIndex: stored[mostRecent].State.Replica.CommitIndex}"},
+	{"import takes the whole log of a minority", "replica/core/survivors.go",
+		"stored[mostCommitted].State.Replica.CommitIndex}, nil", "stored[mostCommitted].State.Replica.LastIndex}, nil"},
 }
 
 // TestPlantedBugsAreCaught shows that the checks can fail. It compiles the

@@ -65,6 +65,7 @@ func checkCoverage(t *testing.T, counts map[string]int) {
 		"proposal acknowledged", "proposal refused", "proposal unknown", "read served",
 		"redemption ok", "redemption already_final", "redemption expired", "snapshot received", "snapshot found corrupt",
 		"data loss repaired under faults", "member changed", "failover", "slow leader", "writes held",
+		"complete log selected", "partial log selected",
 	}
 	for _, kind := range new(simulation).listFaults() {
 		names = append(names, "fault: "+kind.name)

@@ -65,7 +65,7 @@ func (g *group) adoptCommittedChanges(entries []*pb.Entry) {
 		if entry.GetType() != pb.EntryConfChangeV2 {
 			continue
 		}
-		if next := decodeMembership(g.id, entry); next.isNewerThan(&g.membership) {
+		if next := g.decodeMembership(entry); next.isNewerThan(&g.membership) {
 			g.adoptMembership(next)
 		}
 	}
@@ -86,7 +86,7 @@ func (g *group) adoptStoredPromotion() {
 		if entry.GetType() != pb.EntryConfChangeV2 {
 			continue
 		}
-		next := decodeMembership(g.id, entry)
+		next := g.decodeMembership(entry)
 		if next.Version == g.membership.Version+1 && slices.ContainsFunc(g.membership.Replicas, func(other Replica) bool {
 			return other.Learner && other.ID.addedInVersion() == g.membership.Version && slices.Contains(next.Replicas, Replica{ID: other.ID})
 		}) {
@@ -96,14 +96,14 @@ func (g *group) adoptStoredPromotion() {
 	}
 }
 
-func decodeMembership(group GroupID, entry *pb.Entry) (next Membership) {
+func (g *group) decodeMembership(entry *pb.Entry) (next Membership) {
 	var change pb.ConfChangeV2
 	err := proto.Unmarshal(entry.GetData(), &change)
 	if err == nil {
 		err = codec.Decode(change.GetContext(), &next)
 	}
 	if err != nil {
-		panic(fmt.Sprintf("group %d: membership at index %d is undecodable: %v", group, entry.GetIndex(), err))
+		panic(fmt.Sprintf("group %d: membership at index %d is undecodable: %v", g.id, entry.GetIndex(), err))
 	}
 	return next
 }

@@ -58,29 +58,25 @@ func SelectLog(stored []Write) (Selection, error) {
 			mostCommitted = diskIndex
 		}
 	}
-	// A change that is not known to be committed may have taken effect on the lost disks.
-	memberships := append(stored[mostRecent].listLaterMemberships(&newest), newest)
 	last := stored[mostRecent].getLastPosition()
-	if slices.ContainsFunc(memberships, func(m Membership) bool { return m.hasQuorumWithout(stored, last) }) {
+	if !newest.hasMajorityAmong(stored, last) {
 		return Selection{DiskIndex: mostCommitted, LastIndex: stored[mostCommitted].State.Replica.CommitIndex}, nil
 	}
 	return Selection{DiskIndex: mostRecent, IsComplete: true, LastIndex: last.Index}, nil
 }
 
-// hasQuorumWithout reports whether the voters of m could have committed an entry that none of stored has.
+// hasMajorityAmong reports whether stored has more than half of the voters of m. One of two voters is not enough, although
+// it takes part in every commit, because the other can add a third without one; see adoptStoredPromotion.
 // last is the end of the most recent log. A replica whose floor is after it knows that it has lost entries.
-func (m *Membership) hasQuorumWithout(stored []Write, last Position) bool {
-	voterCount, missingCount := 0, 0
-	for _, replica := range m.Replicas {
-		if replica.Learner {
-			continue
-		}
-		voterCount++
-		if !slices.ContainsFunc(stored, func(w Write) bool { return w.State.Replica.ID == replica.ID && !last.isBefore(w.State.Replica.Floor) }) {
-			missingCount++
+func (m *Membership) hasMajorityAmong(stored []Write, last Position) bool {
+	intactCount := 0
+	for index := range stored {
+		state := &stored[index].State.Replica
+		if slices.ContainsFunc(m.Replicas, func(r Replica) bool { return r.ID == state.ID && !r.Learner }) && !last.isBefore(state.Floor) {
+			intactCount++
 		}
 	}
-	return missingCount > voterCount/2
+	return 2*intactCount > len(m.listNodes(false))
 }
 
 // getLastPosition returns the end of the log, all of which w must hold.
@@ -90,19 +86,6 @@ func (w *Write) getLastPosition() Position {
 	}
 	last := w.Entries[len(w.Entries)-1]
 	return Position{Term: last.GetTerm(), Index: last.GetIndex()}
-}
-
-// listLaterMemberships returns the memberships in the entries of w that are newer than known.
-func (w *Write) listLaterMemberships(known *Membership) (memberships []Membership) {
-	for _, entry := range w.Entries {
-		if entry.GetType() != pb.EntryConfChangeV2 {
-			continue
-		}
-		if next := decodeMembership(w.Group, entry); next.isNewerThan(known) {
-			memberships = append(memberships, next)
-		}
-	}
-	return memberships
 }
 
 // SplitData returns the state machine's entries in w up to lastIndex, and those after it.
