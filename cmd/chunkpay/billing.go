@@ -12,7 +12,6 @@ import (
 
 func init() {
 	registerCommand(newBillAmountCommand)
-	registerCommand(newChargebackCommand)
 	registerCommand(newFreezeCommand)
 }
 
@@ -50,34 +49,6 @@ func newBillAmountCommand() *cobra.Command {
 		}
 		return writeItem(command, client, admin.BillAmount{Account: arguments[0], Amount: amount}, func(admin.Result) string {
 			return fmt.Sprintf("%s may spend up to %d on the bill in this period.", arguments[0], amount)
-		})
-	})
-}
-
-func newChargebackCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:     "chargeback ACCOUNT REFERENCE",
-		GroupID: groupMoney,
-		Short:   "Reverse a disputable deposit; what the balance does not cover becomes debt",
-		Example: "  chunkpay chargeback alice card-7733",
-		Args:    cobra.ExactArgs(2),
-	}
-	return configureAdminCommand(command, func(client *adminclient.Client, arguments []string) error {
-		chargeback := admin.Chargeback{Account: arguments[0], Reference: arguments[1]}
-		return writeItem(command, client, chargeback, func(result admin.Result) string {
-			text := fmt.Sprintf("Charged back %d from %s.", result.Amount, chargeback.Account)
-			if result.Duplicate {
-				text = fmt.Sprintf("Reference %s was charged back before; nothing changed. It has taken %d.", chargeback.Reference, result.Amount)
-			}
-			if result.Pending > 0 {
-				text += fmt.Sprintf("\nUp to %d more is in escrow, and is taken when its chains settle.", result.Pending)
-			} else if result.Amount == 0 && result.Shortfall == 0 {
-				text += "\nThe deposit credited nothing, or corrections have taken it, or a later top-up has paid for it."
-			}
-			if result.Shortfall > 0 {
-				text += fmt.Sprintf("\nShortfall: %d is not taken, because the account's history does not show whether it was used.", result.Shortfall)
-			}
-			return text
 		})
 	})
 }

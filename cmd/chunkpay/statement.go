@@ -75,8 +75,10 @@ func printMovements(output io.Writer, statement *history.Statement) {
 	}
 	for _, movement := range statement.Movements {
 		fmt.Fprintf(table, "%s\t%s\t%v\t%+d\t", movement.Time.Format(time.RFC3339), movement.Kind, movement.Class, movement.Change)
-		if movement.Shortfall != 0 {
+		if movement.Shortfall > 0 {
 			fmt.Fprintf(table, "not taken %d ", movement.Shortfall)
+		} else if movement.Shortfall < 0 {
+			fmt.Fprintf(table, "no longer in doubt %d ", -movement.Shortfall)
 		}
 		if movement.Seconds != 0 {
 			fmt.Fprintf(table, "duration %v ", time.Duration(movement.Seconds)*time.Second)

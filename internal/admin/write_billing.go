@@ -86,11 +86,14 @@ func (b BillAmount) BuildOperation(account payword.AccountID) (op.Operation, op.
 type Chargeback struct {
 	Account   string `json:"account"`
 	Reference string `json:"reference"`
+	// Amount, if set, raises the total that the chargeback takes. It is at most the deposit's amount.
+	Amount *int64 `json:"amount,omitempty"`
 }
 
 var chargebackRoute = defineWriteRoute[Chargeback]("/v1/chargebacks", auth.RoleBilling).withRefusalMessages(map[protocol.Code]string{
-	protocol.CodeNotFound:  "the account has no deposit with this reference",
-	protocol.CodeForbidden: "the deposit is not disputable; correct it with an adjustment",
+	protocol.CodeNotFound:        "the account has no deposit with this reference",
+	protocol.CodeForbidden:       "the deposit is not disputable; correct it with an adjustment",
+	protocol.CodeInvalidArgument: "the amount exceeds that of the deposit",
 })
 
 // Route implements Write.
@@ -101,12 +104,20 @@ func (c Chargeback) Subject() string { return c.Account }
 
 // Validate implements Write.
 func (c Chargeback) Validate() error {
-	return errors.Join(ValidateAccount(c.Account), validateReference(c.Reference))
+	var amountErr error
+	if c.Amount != nil {
+		amountErr = validateAmount("amount", *c.Amount, 0)
+	}
+	return errors.Join(ValidateAccount(c.Account), validateReference(c.Reference), amountErr)
 }
 
 // BuildOperation implements Write.
 func (c Chargeback) BuildOperation(account payword.AccountID) (op.Operation, op.Note) {
-	return &op.ChargeBack{Account: account, Reference: op.HashReference(c.Reference)}, op.Note{Reference: c.Reference}
+	reference, note := op.HashReference(c.Reference), op.Note{Reference: c.Reference}
+	if c.Amount != nil {
+		return &op.RaiseChargeback{Account: account, Reference: reference, Total: *c.Amount}, note
+	}
+	return &op.ChargeBack{Account: account, Reference: reference}, note
 }
 
 // Freeze stops or resumes the opens and spends of an account, and its part in swarms.

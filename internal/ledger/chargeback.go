@@ -39,30 +39,43 @@ type correction struct {
 func init() { registerHandler((*Shard).chargeBackDeposit) }
 
 func (s *Shard) chargeBackDeposit(chargeback *op.ChargeBack, result *Result) protocol.Code {
-	record, found, code := s.deposits.findRow(s, op.ReferenceKey{Table: op.TableDeposits, Reference: chargeback.Reference})
-	if !found {
-		return cmp.Or(code, protocol.CodeNotFound)
+	record, code := s.findDisputableDeposit(chargeback.Account, chargeback.Reference)
+	if code != protocol.CodeOK {
+		return code
 	}
-	row := s.accounts.editRow(&s.versions, record.accountIndex)
-	switch {
-	case row.key != chargeback.Account:
-		return protocol.CodeNotFound
-	case record.flags&flagDisputable == 0:
-		return protocol.CodeForbidden
-	case record.flags&flagChargedBack != 0:
+	if record.flags&flagChargedBack == 0 {
+		s.startChargeback(&record, chargeback.Reference)
+	} else {
 		result.Duplicate = !s.isWriteRecorded()
-	default:
-		record.flags |= flagChargedBack
-		s.deposits.setRow(&s.versions, chargeback.Reference, record)
-		if s.recordWrite(); s.version >= op.Version4 {
-			s.replayChargeback(&record, chargeback.Reference)
-		} else {
-			s.reverseDeposit(row, &record, chargeback.Reference)
-		}
 	}
-	result.Amount, result.Balance = record.credited, s.readBalance(&row.value)
+	result.Amount, result.Balance = record.credited, s.readBalance(&s.accounts.readRow(record.accountIndex).value)
 	s.reportLot(chargeback.Reference, result)
 	return protocol.CodeOK
+}
+
+func (s *Shard) findDisputableDeposit(account payword.AccountID, reference Reference) (depositRecord, protocol.Code) {
+	record, found, code := s.deposits.findRow(s, op.ReferenceKey{Table: op.TableDeposits, Reference: reference})
+	switch {
+	case !found:
+		return record, cmp.Or(code, protocol.CodeNotFound)
+	case s.accounts.readRow(record.accountIndex).key != account:
+		return record, protocol.CodeNotFound
+	case record.flags&flagDisputable == 0:
+		return record, protocol.CodeForbidden
+	}
+	return record, protocol.CodeOK
+}
+
+// startChargeback marks the deposit of record as charged back, and takes what is certain of it.
+func (s *Shard) startChargeback(record *depositRecord, reference Reference) {
+	record.flags |= flagChargedBack
+	s.deposits.setRow(&s.versions, reference, *record)
+	s.recordWrite()
+	if s.version >= op.Version4 {
+		s.replayChargeback(record, reference)
+	} else {
+		s.reverseDeposit(s.accounts.editRow(&s.versions, record.accountIndex), record, reference)
+	}
 }
 
 // reverseDeposit takes what the deposit of record credited. If it takes another amount at once, a lot under reference has the outcome.

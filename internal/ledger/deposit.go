@@ -96,7 +96,8 @@ func (s *Shard) IsKnownRepeat(request *op.Request) bool {
 		return true
 	}
 	key, hasKey := op.FindReferenceKey(request.Operation)
-	if !hasKey || key.Table != op.TableDeposits {
+	_, isRaise := request.Operation.(*op.RaiseChargeback)
+	if !hasKey || key.Table != op.TableDeposits || isRaise {
 		return false
 	}
 	s.lookup = request.SpillLookup

@@ -43,7 +43,8 @@ type lot struct {
 	cause         lotCause
 	// isDue is 1 once the lot may be taken.
 	isDue uint8
-	_     uint8
+	// isTotalStated is 1 once an op.RaiseChargeback has stated the amount of the chargeback.
+	isTotalStated uint8
 }
 
 type lotCause uint8

@@ -33,6 +33,9 @@ type financeModel struct {
 	versions map[op.Operation]uint16
 	// cashDeposits is keyed by the reference of a disputable deposit of cash.
 	cashDeposits map[Reference]*modelCashDeposit
+	// requestedAmounts and statedTotals are keyed by the reference of a disputable deposit.
+	requestedAmounts map[Reference]int64
+	statedTotals     map[Reference]*modelStatedTotal
 }
 
 type modelCashDeposit struct {
@@ -48,6 +51,7 @@ func (s *simulation) startFinanceModel() {
 		holdings: map[payword.AccountID]*ClassAmounts{}, movements: map[payword.AccountID]*movementList{}, expiring: map[Reference]*op.DepositExpiring{},
 		isCash: map[Reference]bool{}, precedesVersion4: map[Reference]bool{}, cashDeposits: map[Reference]*modelCashDeposit{},
 		earlierTopUps: map[payword.AccountID][]Reference{}, exchanged: map[*modelAccount]int64{}, versions: map[op.Operation]uint16{},
+		requestedAmounts: map[Reference]int64{}, statedTotals: map[Reference]*modelStatedTotal{},
 	}
 	for id := range s.accounts {
 		s.finance.holdings[id], s.finance.movements[id] = new(ClassAmounts), newMovementList()
@@ -111,6 +115,7 @@ func (s *simulation) stepDeposit() {
 	}
 	if model.addCredit(deposit.Class, result.Amount); deposit.Disputable {
 		model.disputable += result.Amount
+		s.finance.requestedAmounts[deposit.Reference] = deposit.Amount
 		if s.finance.isCash[deposit.Reference] = deposit.Class == payword.Cash; deposit.Class == payword.Cash {
 			s.finance.cashDeposits[deposit.Reference] = &modelCashDeposit{amount: result.Amount, reclaimCount: len(s.finance.reclaims)}
 			if s.shards[s.findShard(deposit.Account)].version < op.Version3 {
@@ -217,12 +222,22 @@ func (s *simulation) finishReclaims() {
 		if chargeback, isChargeback := operation.(*op.ChargeBack); isChargeback && !s.finance.precedesVersion4[chargeback.Reference] {
 			expectEqual(s.t, "shortfall of a chargeback", reclaim.Shortfall, 0)
 		} else if isChargeback {
+			if stated := s.finance.statedTotals[chargeback.Reference]; stated != nil {
+				expectEqual(s.t, "shortfall of a chargeback with a stated total", reclaim.Shortfall, 0)
+				reclaim.Shortfall = stated.shortfall
+			}
 			topUps := s.finance.earlierTopUps[chargeback.Account]
 			if slices.Contains(topUps[:max(0, len(topUps)-topUpCount)], chargeback.Reference) {
 				excused[model] += reclaim.Shortfall
 			} else if s.finance.isCash[chargeback.Reference] {
 				excused[model] += s.excuseCorrectedCash(chargeback, reclaim.Shortfall, matched)
 			}
+		}
+		if chargeback, isChargeback := operation.(*op.ChargeBack); isChargeback && s.finance.statedTotals[chargeback.Reference] != nil {
+			// The bounds below concern only the part that the ledger has computed.
+			raised := s.finance.statedTotals[chargeback.Reference].raised
+			model.addCredit(class, -raised)
+			result.Amount -= raised
 		}
 		if adjust, isAdjust := operation.(*op.Adjust); isAdjust {
 			expectEqual(s.t, "taken amount plus shortfall", result.Amount-reclaim.Shortfall, adjust.Amount)

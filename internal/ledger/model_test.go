@@ -153,7 +153,8 @@ func (s *simulation) listSteps() (steps []func()) {
 		"start_generation": {1, s.stepRestore}, "upgrade": {2, s.stepUpgrade}, "skip_chain_numbers": {0, nil},
 		"set_writer": {0, nil}, "confirm_time": {0, nil},
 
-		"deposit": {7, s.stepDeposit}, "charge_back": {1, s.stepChargeBack}, "adjust": {3, s.stepAdjust}, "lower_allowance": {1, s.stepLowerAllowance},
+		"deposit": {7, s.stepDeposit}, "charge_back": {1, s.stepChargeBack}, "raise_chargeback": {1, s.stepRaiseChargeback},
+		"adjust": {3, s.stepAdjust}, "lower_allowance": {1, s.stepLowerAllowance},
 		"deposit_expiring": {1, s.stepDepositExpiring}, "expire_promo": {8, s.stepExpirePromo}, "pay_invoice": {1, s.stepPayInvoice},
 
 		"spend": {2, s.stepSpend}, "purchase": {3, func() { s.stepPurchase(false) }}, "purchase_in_period": {4, func() { s.stepPurchase(true) }},

@@ -356,7 +356,7 @@ func (s *Shard) detachFirstSteps(t *timeline, count int) {
 func (s *Shard) limitChargebacks(t *timeline) {
 	for index := range t.steps {
 		if step := &t.steps[index]; step.kind == stepChargeback {
-			limit := step.taken + s.lots.readRow(step.lotNumber-1).value.remaining
+			limit := step.taken + s.lots.readRow(step.lotNumber-1).value.remaining - s.sumPendingRaises(t, step.lotNumber)
 			if step.isDetached {
 				// The remainder is an upper bound, which can exceed an earlier limit.
 				limit = min(limit, max(step.limit, step.taken))

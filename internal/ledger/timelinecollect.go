@@ -201,7 +201,7 @@ func (c *collection) selectNote(lotNumber uint32) []byte {
 	return c.text
 }
 
-// recordShortfall reports amount as what the chargeback with lotNumber may have missed.
+// recordShortfall reports amount as what the chargeback with lotNumber may have missed. A negative amount withdraws a report.
 func (s *Shard) recordShortfall(row *accountRow, lotNumber uint32, amount int64, note []byte) {
 	s.lots.editRow(&s.versions, lotNumber-1).value.shortfall += amount
 	s.totals.Shortfall += amount
@@ -240,7 +240,8 @@ func (c *collection) reportChargeback(index int) {
 		event.Kind = EventChargedBack
 		c.emitAccountEvent(event)
 	}
-	if shortfall := min(c.used.outcomes[index].shortfall, c.refunded.outcomes[index].shortfall) - lot.shortfall; shortfall > 0 {
+	shortfall := min(c.used.outcomes[index].shortfall, c.refunded.outcomes[index].shortfall) - lot.shortfall
+	if shortfall > 0 && lot.isTotalStated == 0 {
 		c.recordShortfall(c.row, step.lotNumber, shortfall, c.selectNote(step.lotNumber))
 	}
 }

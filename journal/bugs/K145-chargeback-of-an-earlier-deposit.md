@@ -31,3 +31,6 @@ Both allowances have since been narrowed.
 | Corrections and chargebacks may take more than the deposits | Without a limit after a chargeback before version 3, and by every exchange of classes after one at version 3 | Only by what an earlier version has itself exchanged, or has both corrected and charged back |
 
 The last allowance cannot go entirely. Releases 0.2 to 0.4 do take those amounts, and their logs must replay to the same state. It is 0 for an account without a chargeback before version 4.
+
+**Ended in 0.6.0.** The ledger still takes the certain part and reports the rest, and billing can now [state the total](../decisions/billing-states-the-total.md).
+`TestStatedTotalOfADepositFromVersion3IsExactInBothOrders` asserts the exact amount and balance in both orders.

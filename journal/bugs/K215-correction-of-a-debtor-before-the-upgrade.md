@@ -18,3 +18,6 @@ Without that excuse, the model fails within 150 seeds, so it stays. One seed of 
 each of its corrections as later than each of its deposits. The model now does so too. It still excuses only a shortfall that the chargeback has reported.
 
 **Tests.** `TestChargebackTakesNothingThatVersion3CorrectedInDebt`. `TestChargebackAfterACorrectionAtVersion3IsExactWithAndWithoutDebt` compares the hashes of the two states, and is expected to fail.
+
+**Ended in 0.6.0.** Billing can [state the total](../decisions/billing-states-the-total.md) that the ledger reports as doubtful.
+`TestStatedTotalAfterACorrectionAtVersion3IsExactWithAndWithoutDebt` asserts the exact amount for both histories.

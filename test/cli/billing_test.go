@@ -55,3 +55,24 @@ func TestReconcileExplainsInvoicePaymentsByTheirFile(t *testing.T) {
 	s.expectSuccess("reconcile deposits.csv invoices.csv", "2 rows match the files")
 	s.expectFailure("reconcile deposits.csv", `"kind":"invoice_paid"`)
 }
+
+func TestChargebackTakesTheTotalThatBillingStates(t *testing.T) {
+	s := shell{t, t.TempDir()}
+	s.runWhileUp(func() {
+		s.expectSuccess("deposit alice 100 --reference card --disputable", "Credited 100")
+		s.expectSuccess("adjust alice --class cash --amount -80 --reference fix --reason typo", "by -80")
+		s.expectSuccess("deposit alice 30 --reference cheque", "Credited 30")
+		s.expectFailure("chargeback alice card --amount 101", "exceeds that of the deposit")
+		s.expectFailure("chargeback alice card --amount -1", "amount -1 is not between")
+		s.expectFailure("chargeback alice cheque --amount 30", "not disputable")
+		s.expectBalance("alice", balance{Cash: 50})
+
+		s.expectSuccess("chargeback alice card --amount 5", "15 more than --amount")
+		s.expectSuccess("chargeback alice card --amount 100", "Charged back 100 in total")
+		s.expectSuccess("chargeback alice card --amount 100", "nothing changed. It has taken 100")
+		s.expectSuccess("statement alice", "Total -50 = cash 0")
+		s.expectSuccess("audit", "Balanced")
+		s.expectSuccess("backup", "")
+	})
+	s.expectSuccess("events", `"kind":"debt_incurred"`)
+}

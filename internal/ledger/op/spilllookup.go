@@ -27,6 +27,8 @@ func FindReferenceKey(operation Operation) (key ReferenceKey, found bool) {
 		return ReferenceKey{TableClaims, operation.Reference}, true
 	case *ChargeBack:
 		return ReferenceKey{TableDeposits, operation.Reference}, true
+	case *RaiseChargeback:
+		return ReferenceKey{TableDeposits, operation.Reference}, true
 	case *CheckUnusedReference:
 		return ReferenceKey{TableDeposits, operation.Reference}, true
 	case Referenced:
