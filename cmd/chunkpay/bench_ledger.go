@@ -59,7 +59,7 @@ func newBenchLedgerCommand() *cobra.Command {
 
 func runLedgerBenchmark(command *cobra.Command, options ledgerbench.Options, brokerSettings config.BrokerSettings) (_ *ledgerbench.Result, err error) {
 	if command.Flag("dir").Changed {
-		settings, err := loadCluster(command)
+		settings, err := loadScratchCluster(command)
 		if err != nil {
 			return nil, err
 		}

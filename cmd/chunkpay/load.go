@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/novellastream/chunkpay/internal/base/durable"
+	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/load/harness"
 	"github.com/novellastream/chunkpay/internal/load/report"
 	"github.com/novellastream/chunkpay/internal/load/workload"
@@ -72,7 +73,7 @@ func newLoadCommand(driver harness.Definition, short, example string) *cobra.Com
 			options.Workload.Seed = seed
 		}
 		if flags.Changed("dir") {
-			if options.Cluster, err = loadCluster(command); err != nil {
+			if options.Cluster, err = loadScratchCluster(command); err != nil {
 				return err
 			}
 		}
@@ -98,6 +99,19 @@ func newLoadCommand(driver harness.Definition, short, example string) *cobra.Com
 		return errors.Join(err, writeReport(command, result))
 	}
 	return command
+}
+
+// loadScratchCluster is loadCluster for a command that funds invented accounts.
+func loadScratchCluster(command *cobra.Command) (*config.Cluster, error) {
+	cluster, err := loadCluster(command)
+	if err != nil {
+		return nil, err
+	}
+	if err := cluster.CheckOwnLoginIssuer(); err != nil {
+		return nil, fmt.Errorf("%s creates permanent credit, so it runs only on a cluster that keeps the login key of `chunkpay init`; "+
+			"nothing was funded: %w", command.CommandPath(), err)
+	}
+	return cluster, nil
 }
 
 // addReportFlags adds the flags that writeReport reads.

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"net/http"
+	"os"
 	"strings"
 
 	"github.com/novellastream/chunkpay/internal/base/localpath"
@@ -43,6 +44,26 @@ func loadVerifier(keySetPath string, rules auth.Rules) (*auth.Verifier, error) {
 // production, the video service issues them.
 func (c *Cluster) LoadLoginIssuer() (*auth.Issuer, error) {
 	return c.loadIssuer(keystore.LoginName, c.Login.Issuer, c.Login.Audience)
+}
+
+// CheckOwnLoginIssuer returns an error unless LoadLoginIssuer is the only issuer whose
+// tokens the gateways accept. A cluster with any other issuer may have real viewers.
+func (c *Cluster) CheckOwnLoginIssuer() error {
+	if localpath.Check(c.Login.JWKS) != nil {
+		return fmt.Errorf("login.jwks is %s, which belongs to another issuer", c.Login.JWKS)
+	}
+	issuer, err := c.LoadLoginIssuer()
+	if err != nil {
+		return fmt.Errorf("the cluster's own login key: %w", err)
+	}
+	keySet, err := os.ReadFile(c.ResolvePath(c.Login.JWKS))
+	if err == nil {
+		err = issuer.CheckSoleKey(keySet)
+	}
+	if err != nil {
+		return fmt.Errorf("login.jwks (%s): %w", c.Login.JWKS, err)
+	}
+	return nil
 }
 
 // LoadAdminVerifier returns the verifier of admin tokens.

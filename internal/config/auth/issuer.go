@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -75,3 +76,20 @@ func ExtendKeySet(keySet []byte, publicKey ed25519.PublicKey) ([]byte, error) {
 }
 
 func formatKeyID(publicKey ed25519.PublicKey) string { return hex.EncodeToString(publicKey[:4]) }
+
+// CheckSoleKey returns an error unless the JWKS document keySet verifies the tokens of i, and no others.
+func (i *Issuer) CheckSoleKey(keySet []byte) error {
+	ownDocument, err := MarshalKeySet(i.key.Public().(ed25519.PublicKey))
+	if err != nil {
+		return err
+	}
+	ownKeys, ownErr := parseKeySet(ownDocument)
+	keys, err := parseKeySet(keySet)
+	if err := errors.Join(ownErr, err); err != nil {
+		return err
+	}
+	if keys.digest != ownKeys.digest {
+		return errors.New("it has keys of another issuer")
+	}
+	return nil
+}
