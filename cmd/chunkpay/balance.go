@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"time"
@@ -21,12 +22,17 @@ func newBalanceCommand() *cobra.Command {
 		Example: "  chunkpay balance alice\n  chunkpay balance alice --json",
 		Args:    cobra.ExactArgs(1),
 	}
+	addByIDFlag(command)
 	return configureAdminCommand(command, func(client *adminclient.Client, arguments []string) error {
-		account, err := client.GetAccount(command.Context(), arguments[0])
-		if err != nil {
+		account, err := findAccount(command, client, arguments[0])
+		if account == nil {
 			return err
 		}
-		return printResult(command, account, func(output io.Writer) {
+		// Under --json, an unknown account is printed too, so that a script can tell it from an outage.
+		return cmp.Or(err, printResult(command, account, func(output io.Writer) {
+			if !account.Exists {
+				return
+			}
 			printBalance(output, account.Balance)
 			if expiry := time.Unix(account.QualityExpiresAt, 0); expiry.After(time.Now()) {
 				fmt.Fprintf(output, "Premium quality lasts until %s.\n", expiry.Format(time.RFC3339))
@@ -34,10 +40,7 @@ func newBalanceCommand() *cobra.Command {
 			if account.Frozen {
 				fmt.Fprintln(output, "The account is frozen.")
 			}
-			if !account.Exists {
-				fmt.Fprintf(output, "The ledger has no record of %q.\n", account.Account)
-			}
-		})
+		}))
 	})
 }
 

@@ -1,7 +1,10 @@
 package main
 
 import (
+	"context"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -15,16 +18,16 @@ func init() {
 	registerCommand(newFreezeCommand)
 }
 
-// addCreateFlag returns a function that refuses a subject without an account, unless --create is set.
-func addCreateFlag(command *cobra.Command) func(client *adminclient.Client, subject string) error {
-	shouldCreate := command.Flags().Bool("create", false, "create the account if the ledger has none with this name")
-	return func(client *adminclient.Client, subject string) error {
-		if err := admin.ValidateAccount(subject); err != nil || *shouldCreate {
-			return err
+// addCreateFlag returns a function that refuses an account that the ledger lacks, unless --create is set.
+func addCreateFlag(command *cobra.Command) func(client *adminclient.Client, argument string) error {
+	shouldCreate := command.Flags().Bool("create", false, "create the account if the ledger lacks it")
+	return func(client *adminclient.Client, argument string) error {
+		if *shouldCreate {
+			return nil
 		}
-		account, err := client.GetAccount(command.Context(), subject)
-		if err == nil && !account.Exists {
-			return fmt.Errorf("the ledger has no account named %q; check the name, or pass --create", subject)
+		account, err := findAccount(command, client, argument)
+		if err != nil && account != nil {
+			return fmt.Errorf("%w; to create the account, pass --create", err)
 		}
 		return err
 	}
@@ -62,20 +65,29 @@ func newFreezeCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	undo := command.Flags().Bool("undo", false, "unfreeze the account")
-	byID := command.Flags().Bool("by-id", false, "ACCOUNT is an account ID, as the suspects and rings commands print it")
+	addByIDFlag(command)
 	checkAccount := addCreateFlag(command)
 	return configureAdminCommand(command, func(client *adminclient.Client, arguments []string) error {
-		// A suspect needs no funds, so the ledger may lack its ID.
-		if !*byID {
-			if err := checkAccount(client, arguments[0]); err != nil {
-				return err
-			}
+		account := selectAccount(command, arguments[0])
+		if err := checkAccount(client, account.Text); err != nil && !isSuspect(command.Context(), client, account) {
+			return err
 		}
-		return writeItem(command, client, admin.Freeze{Account: arguments[0], Frozen: !*undo, ByID: *byID}, func(admin.Result) string {
+		return writeItem(command, client, admin.Freeze{Account: account.Text, Frozen: !*undo, ByID: account.IsID}, func(admin.Result) string {
 			if *undo {
 				return arguments[0] + " is not frozen."
 			}
 			return arguments[0] + " is frozen."
 		})
+	})
+}
+
+// isSuspect reports whether the trackers list the ID of account. A suspect needs no funds, so the ledger may lack it.
+func isSuspect(ctx context.Context, client *adminclient.Client, account adminclient.AccountSelector) bool {
+	if !account.IsID {
+		return false
+	}
+	list, err := client.ListSuspects(ctx)
+	return err == nil && slices.ContainsFunc(list.Suspects, func(suspect admin.Suspect) bool {
+		return strings.EqualFold(suspect.Account.String(), account.Text)
 	})
 }

@@ -40,17 +40,22 @@ func newStatementCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	addArchiveFlag(command)
+	addByIDFlag(command)
 	dayCount := command.Flags().Uint16("days", wire.DefaultDayCount, "number of days to itemize")
 	return configureAdminCommand(command, func(client *adminclient.Client, arguments []string) error {
 		settings, err := loadCluster(command)
 		if err != nil {
 			return err
 		}
-		accountHistory, err := client.GetHistory(command.Context(), arguments[0])
+		if _, err := findAccount(command, client, arguments[0]); err != nil {
+			return err
+		}
+		account := selectAccount(command, arguments[0])
+		accountHistory, err := adminclient.ReadAccount[history.AccountHistory](command.Context(), client, account, "/history")
 		if err != nil {
 			return err
 		}
-		escrow, err := client.GetEscrow(command.Context(), arguments[0])
+		escrow, err := adminclient.ReadAccount[admin.Escrow](command.Context(), client, account, "/escrow")
 		if err != nil {
 			return err
 		}

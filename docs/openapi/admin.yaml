@@ -94,7 +94,8 @@ paths:
         default: {$ref: '#/components/responses/Failure'}
   /v1/accounts/{account}:
     parameters:
-    - {name: account, in: path, required: true, schema: {type: string, minLength: 1, maxLength: 255}}
+    - {$ref: '#/components/parameters/Account'}
+    - {$ref: '#/components/parameters/AccountFormat'}
     get:
       operationId: getAccount
       summary: Read one account
@@ -106,7 +107,8 @@ paths:
         default: {$ref: '#/components/responses/Failure'}
   /v1/accounts/{account}/escrow:
     parameters:
-    - {name: account, in: path, required: true, schema: {type: string, minLength: 1, maxLength: 255}}
+    - {$ref: '#/components/parameters/Account'}
+    - {$ref: '#/components/parameters/AccountFormat'}
     get:
       operationId: getEscrow
       summary: List an account's open chains
@@ -297,7 +299,8 @@ paths:
         default: {$ref: '#/components/responses/Failure'}
   /v1/accounts/{account}/statement:
     parameters:
-    - {name: account, in: path, required: true, schema: {type: string, minLength: 1, maxLength: 255}}
+    - {$ref: '#/components/parameters/Account'}
+    - {$ref: '#/components/parameters/AccountFormat'}
     get:
       operationId: getStatement
       summary: Explain an account's total by day, with each deposit, spend and adjustment
@@ -403,6 +406,12 @@ paths:
         default: {$ref: '#/components/responses/Failure'}
 components:
   parameters:
+    Account:
+      {name: account, in: path, required: true, schema: {type: string, minLength: 1, maxLength: 510},
+        description: 'The name of 1 to 255 bytes, percent-encoded, or what `format` selects.'}
+    AccountFormat:
+      {name: format, in: query, schema: {type: string, enum: [name, hex, id], default: name},
+        description: '`hex` is the name in hexadecimal, which no client or proxy rewrites. `id` is an account ID.'}
     CallID:
       {name: Chunkpay-Call-Id, in: header, required: true, schema: {type: string, minLength: 1},
         description: 'A new random value, such as a UUID, for each call, and the same for each attempt of that call.'}
@@ -463,6 +472,11 @@ components:
       properties:
         account: {type: string, minLength: 1, maxLength: 255}
         reference: {type: string, minLength: 1, maxLength: 255}
+        amount:
+          type: integer
+          format: int64
+          minimum: 0
+          description: Raises the total that the chargeback takes, and withdraws its shortfall. Above the deposit's amount, the item's code is invalid_argument.
     Freezes:
       type: object
       additionalProperties: false
@@ -583,7 +597,7 @@ components:
         code: {$ref: '#/components/schemas/Code'}
         amount: {type: integer, format: int64, description: What was credited or taken. An adjustment's has the sign of the change.}
         pending: {type: integer, format: int64, description: 'In escrow. A correction takes what is refunded of it; docs/finance.md has the rule for a chargeback.'}
-        shortfall: {type: integer, format: int64, description: 'Already spent, and not taken.'}
+        shortfall: {type: integer, format: int64, description: 'Already spent or, for a chargeback, in doubt. It is not taken.'}
         duplicate: {type: boolean, description: 'An earlier item or request had the effect, unless that request was an attempt with the same Chunkpay-Call-Id header.'}
     Subjects:
       type: object
@@ -885,7 +899,7 @@ components:
               class: {type: string, enum: [allowance, promo, cash]}
               change: {type: integer, format: int64}
               seconds: {type: integer, format: int64, description: The quality that a grant added.}
-              shortfall: {type: integer, format: int64, description: What a correction could not take.}
+              shortfall: {type: integer, format: int64, description: What a correction could not take. A negative amount withdraws the shortfall of a chargeback.}
               reference: {type: string}
               reference_digest: {type: string}
               reason: {type: string}

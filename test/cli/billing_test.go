@@ -3,8 +3,17 @@
 package cli_test
 
 import (
+	"crypto/ed25519"
+	"encoding/json"
 	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/config/auth"
 )
 
 const depositHeader = "account,amount,class,reference\n"
@@ -75,4 +84,50 @@ func TestChargebackTakesTheTotalThatBillingStates(t *testing.T) {
 		s.expectSuccess("backup", "")
 	})
 	s.expectSuccess("events", `"kind":"debt_incurred"`)
+}
+
+func TestNoCommandSucceedsForAnUnknownAccount(t *testing.T) {
+	s := shell{t, t.TempDir()}
+	s.writeFile("invoices.csv", "account,amount,reference\nalicia,5,bill\n")
+	s.runWhileUp(func() {
+		s.expectSuccess("deposit alice 700 --reference card --disputable", "Credited 700")
+		var alice struct{ ID string }
+		testutil.RequireNoError(t, json.Unmarshal(s.expectSuccess("balance alice --json", ""), &alice))
+		unknownID := strings.Repeat("0", len(alice.ID))
+		for line, expectedOutput := range map[string]string{
+			"balance alicia": "no account named", "balance alicia --json": `"exists": false`, "statement alicia": "no account named",
+			"statement " + alice.ID: "pass --by-id", "balance " + alice.ID: "pass --by-id", "freeze " + alice.ID: "pass --by-id",
+			"statement --by-id " + unknownID: "no account with the ID", "freeze --by-id " + unknownID: "no account with the ID",
+			"freeze --undo --by-id " + unknownID: "no account with the ID", "freeze --by-id alice": "invalid_argument",
+			"freeze alicia": "no account named", "bill-amount alicia 5": "no account named", "erase alicia": "not_found",
+			"adjust alicia --class cash --amount 5 --reference fix --reason typo": "not_found", "chargeback alicia card": "not_found",
+			"lower-allowance alicia 0 --reference cancellation": "not_found", "pay-invoices invoices.csv": "not_found",
+			"spend carol 500000 --on quality": "insufficient_funds",
+		} {
+			s.expectFailure(line, expectedOutput)
+		}
+		s.expectSuccess("statement --by-id "+alice.ID, `reference "card"`)
+		s.expectSuccess("freeze --by-id "+alice.ID, "is frozen")
+		s.expectSuccess("balance --by-id "+alice.ID, "The account is frozen")
+		s.expectSuccess("freeze --create --by-id "+unknownID, "is frozen")
+	})
+}
+
+func TestLoadCommandsFundNothingInAClusterWithAnOutsideIssuer(t *testing.T) {
+	s := shell{t, t.TempDir()}
+	s.expectSuccess("init --dir other", "")
+	s.runWhileUp(func() {
+		settings := testutil.Must(config.Load(filepath.Join(s.directory, ".chunkpay")))
+		ownKeySet := settings.Login.JWKS
+		outsideKey, _, _ := ed25519.GenerateKey(nil)
+		s.writeFile("both.jwks", string(testutil.Must(auth.ExtendKeySet(testutil.Must(os.ReadFile(settings.ResolvePath(ownKeySet))), outsideKey))))
+		for _, keySet := range []string{"https://127.0.0.1:9/keys", "../other/" + ownKeySet, "../both.jwks"} {
+			settings.Login.JWKS = keySet
+			testutil.RequireNoError(t, settings.Save())
+			for _, line := range []string{"bench finale.json --scale 0.00001", "sim finale.json --scale 0.00001", "bench ledger --accounts 100"} {
+				s.expectFailure(line+" --dir .chunkpay", "another issuer")
+			}
+		}
+		s.expectSuccess("audit --json", `"account_count": 0`)
+	})
 }

@@ -12,7 +12,7 @@ import (
 
 // GetHistory returns what a statement is built from, so that an archive can extend it.
 func (c *Client) GetHistory(ctx context.Context, subject string) (*history.AccountHistory, error) {
-	return Call[history.AccountHistory](ctx, c, http.MethodGet, buildAccountPath(subject)+"/history", nil)
+	return ReadAccount[history.AccountHistory](ctx, c, AccountSelector{Text: subject}, "/history")
 }
 
 // GetSavings returns the report for the parameters of savings.ParseQuery.

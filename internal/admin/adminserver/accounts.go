@@ -2,7 +2,11 @@ package adminserver
 
 import (
 	"cmp"
+	"encoding/hex"
+	"fmt"
 	"net/http"
+	"net/url"
+	"strings"
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/base/codec"
@@ -45,17 +49,46 @@ func (s *Server) handleBalances(request *http.Request, _ *writeLog) (any, *proto
 	return admin.ResultList[protocol.Balance]{Results: balances}, failure
 }
 
+// keepAccountEscaped makes the mux match an account's path in its escaped form. The mux
+// would otherwise decode the name %2F, and take it for a trailing slash.
+func keepAccountEscaped(address *url.URL) {
+	if strings.HasPrefix(address.Path, admin.PathAccounts) {
+		address.Path, address.RawPath = cmp.Or(address.RawPath, address.EscapedPath()), ""
+	}
+}
+
 // parseAccount returns the ID of the account in the path of request.
 func (s *Server) parseAccount(request *http.Request) (payword.AccountID, *protocol.Error) {
-	subject := request.PathValue("account")
-	if err := admin.ValidateAccount(subject); err != nil {
-		return payword.AccountID{}, protocol.Errorf(protocol.CodeInvalidArgument, "%v", err)
+	_, id, failure := s.parseNamedAccount(request)
+	return id, failure
+}
+
+// parseNamedAccount also returns the name of the account, unless the path has its ID.
+func (s *Server) parseNamedAccount(request *http.Request) (name string, id payword.AccountID, failure *protocol.Error) {
+	text, err := url.PathUnescape(request.PathValue("account"))
+	switch format := cmp.Or(request.FormValue("format"), "name"); format {
+	case "name":
+		name = text
+	case "hex":
+		var decoded []byte
+		decoded, err = hex.DecodeString(text)
+		name = string(decoded)
+	case "id":
+		if err := id.UnmarshalText([]byte(text)); err != nil {
+			return "", id, protocol.Errorf(protocol.CodeInvalidArgument, "%v", err)
+		}
+		return "", id, nil
+	default:
+		err = fmt.Errorf("format is %.80q, expected name, hex or id", format)
 	}
-	return payword.DeriveAccountID(s.accountKey, subject), nil
+	if err := cmp.Or(err, admin.ValidateAccount(name)); err != nil {
+		return "", id, protocol.Errorf(protocol.CodeInvalidArgument, "%v", err)
+	}
+	return name, payword.DeriveAccountID(s.accountKey, name), nil
 }
 
 func (s *Server) handleAccount(request *http.Request, _ *writeLog) (any, *protocol.Error) {
-	id, failure := s.parseAccount(request)
+	name, id, failure := s.parseNamedAccount(request)
 	if failure != nil {
 		return nil, failure
 	}
@@ -64,7 +97,7 @@ func (s *Server) handleAccount(request *http.Request, _ *writeLog) (any, *protoc
 	if failure != nil {
 		return nil, failure
 	}
-	account := admin.Account{Account: request.PathValue("account"), ID: id, Shard: read.shard}
+	account := admin.Account{Account: name, ID: id, Shard: read.shard}
 	failure = decodeAccountState(replies[0], &account.AccountState)
 	return account, failure
 }

@@ -15,6 +15,7 @@ const restoreHeader = "Chunkpay-Restore"
 // serveRequest serves every route.
 func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
 	writer.Header().Set(restoreHeader, s.options.Cluster.Restore.String())
+	keepAccountEscaped(request.URL)
 	s.mux.ServeHTTP(writer, request)
 }
 

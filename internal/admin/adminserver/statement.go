@@ -3,10 +3,8 @@ package adminserver
 import (
 	"net/http"
 
-	"github.com/novellastream/chunkpay/internal/config/auth"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/internal/storage/history"
-	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -27,11 +25,11 @@ func (s *Server) handleHistory(request *http.Request, _ *writeLog) (any, *protoc
 }
 
 func (s *Server) readHistory(request *http.Request) (*history.AccountHistory, *protocol.Error) {
-	subject := request.PathValue("account")
-	if err := auth.ValidateSubject(subject); err != nil {
-		return nil, protocol.Errorf(protocol.CodeInvalidArgument, "%v", err)
+	account, failure := s.parseAccount(request)
+	if failure != nil {
+		return nil, failure
 	}
-	ctx, account := request.Context(), payword.DeriveAccountID(s.accountKey, subject)
+	ctx := request.Context()
 	return retryUntilFinal(ctx, func() (*history.AccountHistory, *protocol.Error) {
 		return s.options.Backend.ReadAccountHistory(ctx, account)
 	})
