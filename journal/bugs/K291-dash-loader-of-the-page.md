@@ -10,3 +10,6 @@
 The fix stays, because unverified video is the worse fault. An earlier extension of a controller that the premium lock needs is not noticed either. The manual names those classes. No further fix was tried. "expected failure, K291" shows both cases.
 
 **Test.** "dash.js refuses to load if the page has extended a loader first" in `web/test/adapters.test.js` fails without the fix. The tester's script now ends at the exception, before any request, and its control passes.
+
+**Ended.** The adapters no longer rely on their hooks being installed: [each stops at a buffer that the loader has not returned](../decisions/verified-buffers.md).
+The check through `HTTPLoader` is deleted, so a page's extension of that class works again. `web/test/extensions.test.js` replaces both tests above.

@@ -9,9 +9,9 @@ import { Connection } from "./connection.js";
 import { type CoreSession, type CoreStatus, type CoreSwarm, loadCore } from "./core.js";
 import type { Bytes } from "./crypto.js";
 import { deleteEntitlementCookies, EXPIRY_MARGIN_MS } from "./entitlement.js";
-import { convertError, ManifestUnavailableError } from "./errors.js";
+import { convertError, describeUri, ManifestUnavailableError } from "./errors.js";
 import type { Ladder, MediaType } from "./ladder.js";
-import { type LoaderHost, TitleLoader } from "./loader.js";
+import { isVerifiedBuffer, type LoaderHost, TitleLoader } from "./loader.js";
 import { PlaybackMonitor } from "./monitor.js";
 import type { Player, PlayerRequest, PlayerResponse } from "./player.js";
 import {
@@ -144,6 +144,19 @@ export class Chunkpay {
     // A page may attach its media element just after it has started the first request.
     void Promise.resolve().then(() => this.#followMedia());
     return this.#loader.load(request);
+  }
+
+  /** For an adapter: whether `data` is the buffer of a result of {@link load}, or a view of it. */
+  isVerified(data: unknown): boolean {
+    return isVerifiedBuffer(data);
+  }
+
+  /** For an adapter: emits and returns the error for a response that its player has loaded without {@link load}. */
+  reportUnverified(url: string): Error {
+    const cause = "a loader, plugin or hook that the page has added to the player";
+    const error = new ChunkpayError("unverified", `${describeUri(url)} was loaded or replaced by ${cause}`);
+    this.#reportError(error);
+    return error;
   }
 
   /** Adds a listener, and returns the function that removes it. */

@@ -40,6 +40,13 @@ const RELATIVE_URI_PATTERN = /^[^#\s/<][^:?\n]*(\?|$)/m;
 /** The status that a player gets for each code. Players retry after 502, which every other code becomes. */
 const STATUSES_BY_CODE: Partial<Record<string, number>> = { not_listed: 404 };
 
+/** The buffers that any loader of the page has returned. A player's previous title may still have some in transit. */
+const verifiedBuffers = new WeakSet();
+
+export function isVerifiedBuffer(data: unknown): boolean {
+  return verifiedBuffers.has(ArrayBuffer.isView(data) ? data.buffer : (data as object));
+}
+
 /** What a {@link TitleLoader} needs from its owner. */
 export interface LoaderHost {
   readonly cache: PeerCache;
@@ -140,6 +147,7 @@ export class TitleLoader {
       const status = error instanceof OriginError ? error.status : (STATUSES_BY_CODE[error.code] ?? 502);
       response = { status, url: request.url, data: new ArrayBuffer(0) };
     }
+    verifiedBuffers.add(response.data);
     const durationMs = this.meter.estimateDurationMs(response.data.byteLength) ?? performance.now() - startedAt;
     return { ...response, original: sent.has(response) ? response : undefined, durationMs: Math.max(durationMs, 1) };
   }

@@ -13,6 +13,17 @@ export interface Player {
   limitBitrate(lockedBitsPerSecond: number | undefined, lockedAudioBitsPerSecond?: number, lockedLadder?: Ladder): void;
 }
 
+/**
+ * A page can replace the hook by which an adapter loads, so the adapter checks each segment that its player has loaded
+ * before the player can show it.
+ */
+export interface Verifier {
+  /** Whether `data` is the buffer of a {@link PlayerResponse}, or a view of it. A copy is not. */
+  isVerified(data: unknown): boolean;
+  /** Emits and returns the error for a response that has bypassed chunkpay. The adapter then stops the player. */
+  reportUnverified(url: string): Error;
+}
+
 /** One HTTP GET request. */
 export interface HttpRequest {
   url: string;

@@ -65,21 +65,6 @@ for (const isIndexAvailable of [true, false]) {
   });
 }
 
-test("dash.js refuses to load if the page has extended a loader first", () => {
-  for (const pageExtension of [undefined, "XHRLoader", "FetchLoader"]) {
-    // dash.js keeps the first extension of each name.
-    const context = pageExtension ? { [pageExtension]: { instance() {} } } : {};
-    attachDash(createChunkpay(), {
-      on() {},
-      destroy() {},
-      extend: (name, instance) => (context[name] ??= { instance }),
-    });
-    const createHttpLoader = () => context.HTTPLoader?.instance.call({ context });
-    if (pageExtension) assert.throws(createHttpLoader, new RegExp(`extended ${pageExtension}`));
-    else assert.doesNotThrow(createHttpLoader);
-  }
-});
-
 test("destroying dash.js closes chunkpay after its methods have been assigned again", () => {
   const calls = [];
   const player = { on() {}, extend() {}, destroy: () => calls.push("first") };
@@ -113,23 +98,4 @@ test("dash.js keeps a limit that the page has set while premium was locked", () 
     hooks.limitBitrate(undefined);
     assert.equal(maxBitrate.video, expectedKbps);
   }
-});
-
-test("expected failure, K291: a page's extension of HTTPLoader replaces the check of the loaders, or is ignored", () => {
-  const pageExtension = { instance() {} };
-  const createPlayer = (context) => ({
-    on() {},
-    destroy() {},
-    extend: (name, instance) => (context[name] ??= { instance }),
-  });
-  const extendedBefore = { HTTPLoader: pageExtension, XHRLoader: pageExtension };
-  attachDash(createChunkpay(), createPlayer(extendedBefore));
-  assert.equal(extendedBefore.HTTPLoader, pageExtension);
-  assert.equal(extendedBefore.XHRLoader, pageExtension);
-
-  const extendedAfter = {};
-  const player = createPlayer(extendedAfter);
-  attachDash(createChunkpay(), player);
-  player.extend("HTTPLoader", pageExtension.instance);
-  assert.notEqual(extendedAfter.HTTPLoader.instance, pageExtension.instance);
 });

@@ -9,9 +9,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { findSkipReason, launchBrowser } from "./browser.js";
 import { addInterstitial, formatCloneManifest, insertAdvert, rewriteUris, startAdvertServer } from "./site/chains.js";
 import { FORMATS, Site } from "./site/site.js";
-import { encodeTitle, parseSegmentNumber, publishTitle } from "./site/titles.js";
+import { addMarker, encodeTitle, MARKER, parseSegmentNumber, publishTitle } from "./site/titles.js";
 
-const MARKER = "forged by the CDN";
 const ADVERT_HEIGHT = 90;
 /** The others are genuine, so that each case also shows that its form plays. Shaka first reads the middle and the last. */
 const FORGED_SEGMENT = 5;
@@ -19,8 +18,6 @@ const ALL_PLAYERS = Object.entries(FORMATS).flatMap(([player, formats]) => forma
 const [HLS_PLAYERS, DASH_PLAYERS] = ["hls", "dash"].map((name) => ALL_PLAYERS.filter(([, format]) => format === name));
 const INTERSTITIAL_PLAYERS = HLS_PLAYERS.slice(0, 2);
 
-/** The end of a video segment is padding, so it stays playable. */
-const addMarker = (data) => data.fill(MARKER, data.length - 100, data.length - 10);
 const editMediaPlaylists = (edit) =>
   Object.fromEntries(["media_0.m3u8", "media_1.m3u8"].map((name) => [name, (text) => edit(text, name)]));
 const doubleSlashes = (text) => text.replaceAll("chunk-", ".//chunk-");

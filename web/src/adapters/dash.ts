@@ -1,6 +1,7 @@
 import type { MediaPlayerClass } from "dashjs";
 import type { Chunkpay } from "../chunkpay.js";
 import { attachTo } from "./attachment.js";
+import { deliveredRequests, guardPlayer } from "./dash-guard.js";
 import { deferIndexes } from "./dash-indexes.js";
 import { followLimit, lockRepresentations } from "./dash-tracks.js";
 import type { Ladder, MediaType } from "../ladder.js";
@@ -58,16 +59,7 @@ function installHooks(getChunkpay: () => Chunkpay, player: MediaPlayerClass): Pl
     return createLoader(getChunkpay, isPageSubtitle, { ...this.parent });
   }
   for (const name of LOADER_NAMES) player.extend(name, extendLoader, true);
-  // dash.js silently keeps the first extension of a name, and only an extension can see which that is.
-  player.extend(
-    "HTTPLoader",
-    function (this: { context: Record<string, { instance: unknown } | undefined> }) {
-      const name = LOADER_NAMES.find((name) => this.context[name]?.instance !== extendLoader);
-      if (name) throw new Error(`the page has extended ${name} of dash.js, so chunkpay cannot verify its requests`);
-      return {};
-    },
-    true,
-  );
+  guardPlayer(player, getChunkpay, isPageSubtitle);
   /** The page's own limits, and those with which this adapter has replaced them. */
   const replacedLimits: Partial<Record<MediaType, { pageKbps: number; appliedKbps: number }>> = {};
   let lockedLadder: Ladder | undefined;
@@ -186,6 +178,7 @@ function createLoader(
           headers: parseHeaders(headerText),
           data,
         });
+        deliveredRequests.add(customData.request);
         customData.onloadend?.();
       });
     return true;

@@ -19,12 +19,14 @@ import {
   type Player,
   type PlayerRequest,
   type PlayerResponse,
+  type Verifier,
 } from "../player.js";
 import type { Entitlement } from "../types.js";
 import { type Attachable, attachTo } from "./attachment.js";
+import { deliveredPlaylists, guardLoaders, guardPlayer, type LoaderClass } from "./hls-guard.js";
 
 /** The part of `Chunkpay` that this adapter uses. That class imports this module. */
-interface Chunkpay extends Attachable {
+interface Chunkpay extends Attachable, Verifier {
   readonly entitlement: Entitlement | undefined;
   isPremium(level: { uri: string }): boolean;
   load(request: PlayerRequest): Promise<PlayerResponse>;
@@ -32,8 +34,6 @@ interface Chunkpay extends Attachable {
 
 /** The loaders cannot be replaced, since the CMCD controller wraps them. So they find the current title in this. */
 type AttachedConfig = HlsConfig & { getChunkpay?: () => Chunkpay };
-
-type LoaderClass = new (config: HlsConfig) => Loader<LoaderContext>;
 
 /** Returns the part of the configuration of hls.js that routes playlists and fragments through `chunkpay`. */
 export function createHlsConfig(chunkpay: Chunkpay): Partial<HlsConfig> {
@@ -49,6 +49,7 @@ function installHooks(getChunkpay: () => Chunkpay, hls: Hls): Player {
   Object.assign(hls.config, { getChunkpay });
   // The players of interstitials start from `userConfig`, which is the page's own object.
   Object.assign(hls, { userConfig: { ...hls.userConfig, getChunkpay } });
+  guardPlayer(hls, getChunkpay);
   // Reading the names from the instance's class lets this package import only types from hls.js.
   const { Events } = hls.constructor as typeof Hls;
   /** The cap of the page or of `capLevelToPlayerSize`, and the value that this adapter last wrote. */
@@ -120,6 +121,8 @@ function createLoaderClass(firstChunkpay: Chunkpay, kind: PlayerRequest["kind"])
 
     constructor(hlsConfig: HlsConfig) {
       this.#hlsConfig = hlsConfig;
+      // This covers a player that the page has not attached, such as that of an interstitial.
+      guardLoaders(hlsConfig, () => this.#getChunkpay());
       this.#inner = new hlsConfig.loader(hlsConfig);
       this.stats = this.#inner.stats;
     }
@@ -142,8 +145,9 @@ function createLoaderClass(firstChunkpay: Chunkpay, kind: PlayerRequest["kind"])
         signal: this.#controller.signal,
         send: (request) => this.#send(request, context, config),
       };
-      const chunkpay = this.#hlsConfig.getChunkpay?.() ?? firstChunkpay;
-      void chunkpay.load(request).then((response) => this.#deliver(response, context));
+      void this.#getChunkpay()
+        .load(request)
+        .then((response) => this.#deliver(response, context));
     }
 
     abort(): void {
@@ -161,6 +165,10 @@ function createLoaderClass(firstChunkpay: Chunkpay, kind: PlayerRequest["kind"])
 
     getCacheAge(): number | null {
       return this.#inner.getCacheAge?.() ?? null;
+    }
+
+    #getChunkpay(): Chunkpay {
+      return this.#hlsConfig.getChunkpay?.() ?? firstChunkpay;
     }
 
     #send(request: HttpRequest, context: LoaderContext, config: LoaderConfiguration): Promise<HttpResponse> {
@@ -206,6 +214,7 @@ function createLoaderClass(firstChunkpay: Chunkpay, kind: PlayerRequest["kind"])
       loading.first = loading.start + firstByteMs;
       stats.loaded = stats.total = response.data.byteLength;
       const data = context.responseType === "arraybuffer" ? response.data : decodeText(response.data);
+      if (kind === "playlist") deliveredPlaylists.add(stats);
       // With the option `progressive`, hls.js takes the data from this callback.
       callbacks?.onProgress?.(stats, context, data, networkDetails);
       callbacks?.onSuccess({ url, data, code: status }, stats, context, networkDetails);

@@ -2,6 +2,7 @@ import type shaka from "shaka-player";
 import type { Chunkpay } from "../chunkpay.js";
 import { attachTo } from "./attachment.js";
 import { TIMEOUT_STATUS } from "../errors.js";
+import { checkPlaylist, checkSegment, deliveredResponses, registerPermanentFilters } from "./shaka-guard.js";
 import { lockVariants } from "./shaka-variants.js";
 import { isHttp } from "../locations.js";
 import { decodeText } from "../manifest.js";
@@ -22,6 +23,8 @@ interface Route extends Pick<PlayerRequest, "kind" | "startSeconds"> {
 const routes = new WeakMap<ShakaRequest, Route>();
 /** The requests of Shaka's separate player for interstitials, which has copies of the attached player's filters. */
 const interstitialRequests = new WeakSet<ShakaRequest>();
+/** The URIs of a request that chunkpay has accepted or created although their scheme is not HTTP. */
+const acceptedUris = new WeakMap<ShakaRequest, string[]>();
 
 /** The requests that carry no media. Every other type is verified. */
 const UNVERIFIED_TYPES = [
@@ -54,16 +57,30 @@ function installHooks(getChunkpay: () => Chunkpay, player: shaka.Player, library
   for (const scheme of ["http", "https"]) {
     NetworkingEngine.registerScheme(scheme, createPlugin(library), PluginPriority.APPLICATION, true);
   }
-  const engine = player.getNetworkingEngine();
-  engine?.registerRequestFilter(async (type, request, context) => {
+  const classifyRequest = (
+    type: shaka.net.NetworkingEngine.RequestType,
+    context: shaka.extern.RequestContext | undefined,
+  ) => {
     // These are the subtitles, thumbnails and chapters that the page has added.
     const isOfPage = type === RequestType.SEGMENT && (!context || context.stream?.external);
-    if (UNVERIFIED_TYPES.some((name) => RequestType[name] === type) || isOfPage || request.method !== "GET") return;
-    const kind = type === RequestType.MANIFEST ? "playlist" : "segment";
+    if (UNVERIFIED_TYPES.some((name) => RequestType[name] === type) || isOfPage) return undefined;
+    return type === RequestType.MANIFEST ? "playlist" : "segment";
+  };
+  // If the HEAD request fails, Shaka repeats the same object with GET.
+  const probes = new WeakSet<ShakaRequest>();
+
+  const filterRequest: shaka.extern.RequestFilter = async (type, request, context) => {
+    const kind = classifyRequest(type, context);
+    if (!kind) return;
+    // Streamed data would reach the decoder before it is verified.
+    request.streamDataCallback = null;
+    if (kind === "playlist" && request.method === "HEAD") probes.add(request);
+    if (request.method !== "GET") return;
     for (const url of request.uris) {
       if (isHttp(new URL(url, document.baseURI))) continue;
       const checkedUrl = await checkOtherScheme(getChunkpay(), kind, url, request);
       request.uris = request.uris.map((uri) => (uri === url ? checkedUrl : uri));
+      acceptedUris.set(request, [...(acceptedUris.get(request) ?? []), checkedUrl]);
     }
     if (routes.has(request)) return;
     const { connectionTimeout: connectionTimeoutMs, stallTimeout: stallTimeoutMs } = request.retryParameters;
@@ -77,20 +94,26 @@ function installHooks(getChunkpay: () => Chunkpay, player: shaka.Player, library
     // These timeouts must not run during a wait for peers or for the manifest, so the plugin applies them to each
     // request to the origin.
     request.retryParameters.connectionTimeout = request.retryParameters.stallTimeout = 0;
-  });
-  // For a URL without a known extension, the CDN's media type could make Shaka pass it to the media element as it is.
-  const probes = new WeakSet<ShakaRequest>();
-  // If the HEAD request fails, Shaka repeats the same object with GET.
-  engine?.registerRequestFilter((type, request) => {
-    if (type === RequestType.MANIFEST && request.method === "HEAD") probes.add(request);
-  });
-  engine?.registerResponseFilter((_, { originalRequest, headers }) => {
+  };
+
+  const filterResponse: shaka.extern.ResponseFilter = (type, response, context) => {
+    const { originalRequest, originalUri, headers } = response;
+    // For a URL without a known extension, the CDN's media type could make Shaka pass it to the media element as it is.
     const isSourceProbe =
       probes.has(originalRequest) &&
       !interstitialRequests.has(originalRequest) &&
       player.getLoadMode() !== library.Player.LoadMode.MEDIA_SOURCE;
     if (isSourceProbe) headers["content-type"] = selectParsedType(library, headers["content-type"] ?? "");
-  });
+    // The plugin of a page need not set `originalRequest`.
+    const isHead = (originalRequest as ShakaRequest | undefined)?.method === "HEAD";
+    if (isHead || acceptedUris.get(originalRequest)?.includes(originalUri)) return;
+    const kind = classifyRequest(type, context);
+    if (kind === "playlist") checkPlaylist(response, getChunkpay());
+    if (kind === "segment") checkSegment(response, getChunkpay());
+  };
+  const engine = player.getNetworkingEngine();
+  if (engine) registerPermanentFilters(engine, filterRequest, filterResponse);
+
   const adManager = player.getAdManager();
   const markRequest: shaka.extern.RequestFilter = (_, request) => void interstitialRequests.add(request);
   for (const type of INTERSTITIAL_EVENTS) {
@@ -161,8 +184,7 @@ function createPlugin({ net, util }: Shaka): Plugin {
 
     const send = async ({ url, headers, withCredentials }: HttpRequest): Promise<HttpResponse> => {
       const allowCrossSiteCredentials = withCredentials ?? request.allowCrossSiteCredentials;
-      // Streamed data would reach the decoder before it is verified.
-      const inner = { ...request, headers, allowCrossSiteCredentials, streamDataCallback: null };
+      const inner = { ...request, headers, allowCrossSiteCredentials };
       const startedAt = (request.requestStartTime = Date.now());
       let [hasTimedOut, timer] = [false as boolean, 0];
       const restartTimer = (timeoutMs: number) => {
@@ -214,6 +236,10 @@ function createPlugin({ net, util }: Shaka): Plugin {
         if (!isSuccess(response)) throw createError(Code.BAD_HTTP_STATUS, uri, status, null, {}, type, url);
         const headers = kind === "playlist" && "response" in last ? last.response.headers : {};
         return { uri: url, originalUri: uri, originalRequest: request, data, status, headers, timeMs: durationMs };
+      })
+      .then((response) => {
+        deliveredResponses.add(response);
+        return response;
       });
     return new util.AbortableOperation(loading, () => {
       controller.abort();

@@ -5,15 +5,14 @@ import { TIMEOUT_STATUS } from "../errors.js";
 import type { Ladder, MediaType } from "../ladder.js";
 import { decodeText } from "../manifest.js";
 import { formatRange, type Player, type PlayerRequest } from "../player.js";
+import {
+  deliveredRequests,
+  guardEngine,
+  guardSources,
+  UNVERIFIED_TYPES,
+  type Vhs as GuardedVhs,
+} from "./videojs-guard.js";
 import { parseHeaders, sendXhr, type XhrResponse } from "./xhr.js";
-
-// video.js publishes no types for its streaming engine, VHS.
-
-interface RequestOptions {
-  requestType?: string;
-  timeout?: number;
-  xhr?: object;
-}
 
 interface Playlist {
   id: string;
@@ -22,8 +21,7 @@ interface Playlist {
   disabled?: boolean;
 }
 
-interface Vhs {
-  xhr: (options: RequestOptions, callback: unknown) => { abort(): void };
+interface Vhs extends GuardedVhs {
   selectPlaylist: () => unknown;
   playlists: {
     main?: { playlists?: Playlist[]; mediaGroups?: { AUDIO?: { audio?: Record<string, { playlists?: Playlist[] }> } } };
@@ -35,8 +33,6 @@ const MIN_VERSION = "8.11.8";
 /** The timeout that VHS gives a request that names none. */
 const DEFAULT_TIMEOUT_MS = 45_000;
 
-/** The requests that carry no media. Every other type is verified. */
-const UNVERIFIED_TYPES = ["segment-key", "content-steering-manifest", "dash-clock-sync"];
 const PLAYLIST_TYPES = ["hls-playlist", "dash-manifest"];
 /** The most bytes that VHS needs to detect a container. */
 const CONTAINER_PROBE_BYTES = 376;
@@ -48,6 +44,7 @@ export function attachVideojs(chunkpay: Chunkpay, player: ReturnType<typeof vide
 
 function installHooks(getChunkpay: () => Chunkpay, player: ReturnType<typeof videojs>): Player {
   checkVersion(player);
+  guardSources(player, getChunkpay);
   let lockedLadder: Ladder | undefined;
   /** Applies `lockedLadder` to the current source, once it has made its first selection. */
   let applyLimit: (() => void) | undefined;
@@ -56,6 +53,7 @@ function installHooks(getChunkpay: () => Chunkpay, player: ReturnType<typeof vid
     const { vhs } = player.tech(true) as unknown as { vhs: Vhs };
     applyLimit = undefined;
     vhs.xhr = routeRequests(vhs.xhr, getChunkpay);
+    guardEngine(player, vhs, getChunkpay);
     // selectPlaylist is defined just after this event, and no event lies between the playlist and its first call.
     void Promise.resolve().then(() => {
       const [{ selectPlaylist }, lockedIds] = [vhs, new Set<string>()];
@@ -91,12 +89,7 @@ function routeRequests(sendRequest: Vhs["xhr"], getChunkpay: () => Chunkpay): Vh
       const kind = PLAYLIST_TYPES.includes(requestType) ? "playlist" : "segment";
       // The timeout must not run during a wait for peers, so it applies to each request to the origin.
       const xhr = createXhr(getChunkpay(), kind, "timeout" in options ? (options.timeout ?? 0) : DEFAULT_TIMEOUT_MS);
-      const request = sendRequest({ ...options, timeout: 0, xhr }, callback);
-      if (request === xhr) return request;
-      request.abort();
-      throw new TypeError(
-        "a request hook of video.js removed options.xhr, without which chunkpay cannot verify the response",
-      );
+      return sendRequest({ ...options, timeout: 0, xhr }, callback);
     },
   });
 }
@@ -195,6 +188,7 @@ function createXhr(chunkpay: Chunkpay, kind: PlayerRequest["kind"], timeoutMs: n
           response: text ?? data,
           responseText: text ?? "",
         });
+        deliveredRequests.add(xhr);
         // VHS reads a probe in this event, and aborts it. It takes the end of one for a failure.
         if (isContainerProbe && data.byteLength > 0) xhr.dispatchEvent(new ProgressEvent("progress"));
         if (controller.signal.aborted) return;

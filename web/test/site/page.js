@@ -1,5 +1,6 @@
 // The page of a Viewer. It plays a title as an integrator's page would, posts its state to the site, and runs the
 // commands in the replies, so that a test needs no more from a browser than to open a URL.
+import { EXTENSIONS } from "./extensions.js";
 import { instrumentWebRtc } from "./webrtc.js";
 
 const REPORT_INTERVAL_MS = 200;
@@ -8,25 +9,35 @@ const SCRIPTS = { hls: "hls.js", shaka: "shaka.js", dash: "dash.js", videojs: "v
 const video = document.querySelector("video");
 const state = { errors: [], fatalErrors: [], stallMs: 0, statisticsByTitle: {}, spendStates: [], shownHeights: [] };
 
+/** Calls `attach`, and applies the test's extension of the player before or after that. */
+function attachAndExtend({ player, extension, isExtendedFirst }, attach) {
+  const extend = () => EXTENSIONS[player][extension]?.(window.player);
+  if (isExtendedFirst) extend();
+  attach();
+  if (!isExtendedFirst) extend();
+}
+
 /** Each starts its player, with `chunkpay` if that is set, and returns the function that destroys it. */
 const PLAYERS = {
-  hls(chunkpay, _, { url, bufferSeconds, hlsConfig }) {
+  hls(chunkpay, _, config) {
+    const { url, bufferSeconds, hlsConfig } = config;
     const buffer = bufferSeconds && { maxBufferLength: bufferSeconds, maxMaxBufferLength: bufferSeconds };
     const hls = (window.player = new window.Hls({ ...chunkpay?.hlsConfig, ...buffer, ...hlsConfig }));
-    chunkpay?.attach(hls);
+    attachAndExtend(config, () => chunkpay?.attach(hls));
     hls.on("hlsError", (_, { fatal, details }) => fatal && state.fatalErrors.push(details));
     hls.loadSource(url);
     hls.attachMedia(video);
     return () => hls.destroy();
   },
 
-  shaka(chunkpay, { attachShaka }, { url, bufferSeconds, shakaConfig, subtitlesUrl }) {
+  shaka(chunkpay, { attachShaka }, config) {
+    const { url, bufferSeconds, shakaConfig, subtitlesUrl } = config;
     window.shaka.polyfill.installAll();
     const player = (window.player = new window.shaka.Player());
     const recordError = ({ severity, code }) => severity === 2 && state.fatalErrors.push(`Shaka ${code}`);
     if (bufferSeconds) player.configure("streaming.bufferingGoal", bufferSeconds);
     if (shakaConfig) player.configure(shakaConfig);
-    if (chunkpay) attachShaka(chunkpay, player, window.shaka);
+    attachAndExtend(config, () => chunkpay && attachShaka(chunkpay, player, window.shaka));
     player.addEventListener("error", ({ detail }) => recordError(detail));
     player
       .attach(video)
@@ -39,7 +50,8 @@ const PLAYERS = {
     return () => player.destroy();
   },
 
-  dash(chunkpay, { attachDash }, { url, bufferSeconds: seconds, dashConfig, subtitlesUrl }) {
+  dash(chunkpay, { attachDash }, config) {
+    const { url, bufferSeconds: seconds, dashConfig, subtitlesUrl } = config;
     const player = (window.player = window.dashjs.MediaPlayer().create());
     const buffer = {
       bufferTimeDefault: seconds,
@@ -48,7 +60,7 @@ const PLAYERS = {
     };
     if (seconds) player.updateSettings({ streaming: { buffer } });
     if (dashConfig) player.updateSettings(dashConfig);
-    if (chunkpay) attachDash(chunkpay, player);
+    attachAndExtend(config, () => chunkpay && attachDash(chunkpay, player));
     player.on("error", ({ error }) => state.fatalErrors.push(error.message));
     if (subtitlesUrl) {
       const subtitle = { id: "page", url: subtitlesUrl, language: "en", mimeType: "text/vtt", bandwidth: 256 };
@@ -58,17 +70,18 @@ const PLAYERS = {
     return () => player.destroy();
   },
 
-  videojs(chunkpay, { attachVideojs }, { url, bufferSeconds, vhsConfig, hookLevel }) {
+  videojs(chunkpay, { attachVideojs }, config) {
+    const { url, bufferSeconds, vhsConfig, hookLevel } = config;
     const { videojs } = window;
     if (bufferSeconds) videojs.Vhs.GOAL_BUFFER_LENGTH = videojs.Vhs.MAX_GOAL_BUFFER_LENGTH = bufferSeconds;
     const player = (window.player = videojs(video, {
       html5: { vhs: { limitRenditionByPlayerDimensions: false, ...vhsConfig } },
     }));
-    if (chunkpay) attachVideojs(chunkpay, player);
+    attachAndExtend(config, () => chunkpay && attachVideojs(chunkpay, player));
     const addToken = (options) => ({ ...options, uri: `${options.uri}?token=1` });
     if (hookLevel === "global") videojs.Vhs.xhr.onRequest(addToken);
     if (hookLevel === "player") player.on("xhr-hooks-ready", () => player.tech(true).vhs.xhr.onRequest(addToken));
-    player.on("xhr-hooks-ready", () => player.tech(true).vhs.xhr.onResponse((xhr) => xhr.getResponseHeader("Age")));
+    player.on("xhr-hooks-ready", () => player.tech(true).vhs.xhr.onResponse?.((xhr) => xhr.getResponseHeader("Age")));
     player.on("error", () => state.fatalErrors.push(player.error().message));
     player.src({ src: url, type: url.includes(".mpd") ? "application/dash+xml" : "application/x-mpegURL" });
     return () => player.dispose();

@@ -102,6 +102,12 @@ export const HIGH_ESTIMATE = {
   vhsConfig: { bandwidth: 20e6, useNetworkInformationApi: false },
 };
 
+/** The text by which a page recognizes a forged segment. */
+export const MARKER = "forged by the CDN";
+
+/** Forges a video segment. Its end is padding, so it stays playable. */
+export const addMarker = (data) => data.fill(MARKER, data.length - 100, data.length - 10);
+
 /** Returns the number of the media segment at `path` from 1 on, or 0. */
 export function parseSegmentNumber(path) {
   return Number(/chunk-stream\d+-(\d+)/.exec(path)?.[1] ?? 0);
