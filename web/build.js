@@ -47,7 +47,13 @@ const common = {
 };
 const adapters = ["shaka", "dash", "videojs"].map((name) => `src/adapters/${name}.ts`);
 // The names stay, so that a stack trace is readable.
-await build({ ...common, entryPoints: ["src/index.ts", ...adapters], outdir: "dist", minifyWhitespace: true });
+await build({
+  ...common,
+  entryPoints: ["src/index.ts", ...adapters],
+  outdir: "dist",
+  minifyWhitespace: true,
+  minifySyntax: true,
+});
 await build({
   ...common,
   entryPoints: ["src/classic.ts"],
