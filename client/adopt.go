@@ -49,7 +49,6 @@ func (c *Client) moveClaims(other Store, data []byte) error {
 		return err
 	}
 	contents.claims = contents.claims[count:]
-	contents.version = selectWalletVersion(contents.claims)
 	return other.Save(contents.encode())
 }
 

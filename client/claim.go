@@ -13,20 +13,12 @@ type claim struct {
 	// Invariant: once Final is set, Index never changes.
 	redemption payword.Redemption
 	source     RedeemSource
-	// Invariant: acknowledgedIndex <= redemption.Index.
+	// acknowledgedIndex is above redemption.Index if the payer has submitted tokens that have not arrived.
 	acknowledgedIndex uint16
 	// sentEarlier marks a token that an earlier process sent without seeing the reply.
 	sentEarlier bool
-	// explainedEarnings is a part of the account's Balance.Earned that includes none of the unredeemed tokens.
-	explainedEarnings int64
-	// initialEarnings is its first value, or 0 for a claim from a wallet.
-	initialEarnings int64
-	// generation is at most that of the account's shard at the time of that first value.
-	generation uint16
 	// isStored marks a claim that came from a wallet.
 	isStored bool
-	// isReleased marks a chain whose payer has stated that it reveals no more tokens.
-	isReleased bool
 	// unsentSince is the time of the oldest change that no request carries, and
 	// inFlightSince that of the oldest change that request carries. Each is zero if
 	// there is none.
@@ -39,7 +31,9 @@ type claim struct {
 	refusalCount int
 }
 
-func (c *claim) countUnredeemed() int { return int(c.redemption.Index - c.acknowledgedIndex) }
+func (c *claim) countUnredeemed() int {
+	return max(int(c.redemption.Index)-int(c.acknowledgedIndex), 0)
+}
 
 // computeEarning returns the value of tokenCount tokens after fees, in micro-credits.
 func (c *claim) computeEarning(tokenCount int) int64 {

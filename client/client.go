@@ -49,8 +49,8 @@ type environment struct {
 	// balance is that of the most recent reply, if hasBalance is set.
 	balance    Balance
 	hasBalance bool
-	// generation is that of the account's shard in the last new session or chain, so at most that of balance.
-	generation uint16
+	// loginIssuedAt is the issue time of the token in the last Hello.
+	loginIssuedAt time.Time
 	// stats lacks the fields that the redeemer keeps.
 	stats Stats
 }
@@ -74,7 +74,7 @@ func New(config Config) (*Client, error) {
 	c.connection = connection{env: env, host: c, gateways: gatewayList{configuredAddress: config.Address, seed: rand.Uint64()}}
 	c.redeemer = newRedeemer(env, &c.wallet)
 	c.redeemer.addStoredClaims(contents.claims, contents.account, now)
-	c.opener = opener{env: env, redeemer: &c.redeemer, swarm: &c.swarm, session: payword.NewClientSession()}
+	c.opener = opener{env: env, redeemer: &c.redeemer, swarm: &c.swarm, namesNextSession: true}
 	c.earner = earner{env: env, redeemer: &c.redeemer, swarm: &c.swarm, firstHandle: *newHandleState(now)}
 	c.earner.handles = append(c.earner.handlesStorage[:0], &c.earner.firstHandle)
 	c.spender = spender{env: env, connection: &c.connection, wallet: &c.wallet, pending: contents.pendingSpend}
@@ -84,8 +84,7 @@ func New(config Config) (*Client, error) {
 }
 
 func (c *Client) collectWalletContents() walletContents {
-	claims := c.redeemer.listStoredClaims()
-	return walletContents{version: selectWalletVersion(claims), account: c.welcome.Account, pendingSpend: c.spender.pending, claims: claims}
+	return walletContents{account: c.welcome.Account, pendingSpend: c.spender.pending, claims: c.redeemer.listStoredClaims()}
 }
 
 // findDeadline returns when runDueWork next has work, or zero.

@@ -143,14 +143,11 @@ func (e *earner) admitCommitment(commitment *payword.Commitment, payer payword.A
 }
 
 // acceptRelease finalizes the chain of an encoded commitment that payer will not use.
-// A chain that belongs to a pair is left to acceptLastToken.
+// A chain that a pair has accepted is left to that pair, since its tokens may be in transit.
 func (e *earner) acceptRelease(encoded []byte, payer payword.AccountID, now time.Time) error {
 	var commitment payword.Commitment
 	if err := commitment.UnmarshalBinary(encoded); err != nil {
 		return err
-	}
-	if e.rotateHandles(now); e.acceptLastToken(&commitment, payer, now) {
-		return nil
 	}
 	err := e.admitCommitment(&commitment, payer, now)
 	if err == nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -31,7 +32,7 @@ func (f *fixture) earnOffline(chainCount int) *MemoryStore {
 }
 
 func TestOnlyACertainLossIsReportedAsLost(t *testing.T) {
-	for code, isLost := range map[Code]bool{protocol.CodeChainLost: true, protocol.CodeBadTag: true, CodeExpired: false} {
+	for code, isLost := range map[Code]bool{protocol.CodeBadToken: true, protocol.CodeBadTag: true, protocol.CodeChainLost: false, CodeExpired: false} {
 		runSimulated(t, func(t *testing.T, f *fixture) {
 			wallet := f.earnOffline(1)
 			f.interceptNext(1, protocol.TypePackedRedeem, protocol.NewError(code), false)
@@ -45,51 +46,60 @@ func TestOnlyACertainLossIsReportedAsLost(t *testing.T) {
 	}
 }
 
-// The account has earned before, and the chain has an acknowledged part.
-func TestExpiredTokensAreLostUnlessTheEarningsHaveGrown(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		// submittedCount of the 5 unacknowledged tokens are submitted by their payer, and another device earns otherCount.
-		submittedCount, otherCount int
-		expectedLostCount          int64
-	}{
-		"nothing was credited":           {0, 0, 5},
-		"the payer has submitted all":    {5, 0, 0},
-		"the payer has submitted some":   {2, 0, 3},
-		"another device has earned":      {0, 1, 4},
-		"another device has earned more": {0, 6, 0},
-	} {
+// The chain has an acknowledged part of 10 tokens. The uploader holds 5 more, of which the payer has submitted some.
+func TestTokensAboveTheIndexOfAClosedChainAreLost(t *testing.T) {
+	for _, submittedCount := range []int{0, 2, 5} {
 		for _, restarts := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%s/restarts=%t", name, restarts), func(t *testing.T) {
+			t.Run(fmt.Sprintf("submitted=%d/restarts=%t", submittedCount, restarts), func(t *testing.T) {
 				runSimulated(t, func(t *testing.T, f *fixture) {
-					wallet, downloader := new(MemoryStore), f.startClient("downloader")
+					wallet := new(MemoryStore)
 					uploader := f.startClient("uploader", withWallet(wallet))
-					f.startPair(downloader, uploader).transferChunks(20)
-					testutil.RequireNoError(t, uploader.Flush(t.Context()))
-					expiring, redeemable := f.startPair(downloader, uploader), f.startPair(downloader, uploader)
-					expiring.transferChunks(10)
+					pair := f.startPair(f.startClient("downloader"), uploader)
+					pair.transferChunks(10)
 					testutil.RequireNoError(t, uploader.Flush(t.Context()))
 					uploader.Disconnect(time.Minute)
-					expiring.transferChunks(5)
-					redeemable.transferChunks(7)
+					pair.transferChunks(submittedCount)
+					// Another program of the account finalizes the chain at this point.
+					final := pair.payee.chains[0].redemption
+					final.Final = true
+					pair.transferChunks(5 - submittedCount)
 					advanceTime(2 * time.Second)
-					f.Update(func() {
-						f.Chains[1].RedeemedIndex += uint16(testCase.submittedCount)
-						f.Chains[1].Sealed = true
-						f.FindBalance(deriveAccount("uploader")).Earned += int64(testCase.submittedCount+testCase.otherCount) * tokenEarning
-					})
+					redeem := &protocol.PackedRedeem{Redemptions: []payword.Redemption{final}}
+					testutil.RequireNoError(t, f.startClient("uploader").Call(t.Context(), redeem, new(protocol.Redeemed)))
 					if restarts {
 						uploader.Abort()
 						uploader = f.startClient("uploader", withWallet(wallet))
 					}
 					err, stats := uploader.Flush(t.Context()), uploader.Stats()
-					testutil.RequireEqual(t, "TokensLost", stats.TokensLost, testCase.expectedLostCount)
-					testutil.RequireEqual(t, "TokensUnknown", stats.TokensUnknown, 5-testCase.expectedLostCount)
+					testutil.RequireEqual(t, "TokensLost", stats.TokensLost, int64(5-submittedCount))
+					testutil.RequireEqual(t, "TokensUnknown", stats.TokensUnknown, 0)
 					testutil.RequireEqual(t, "ErrEarningsLost", errors.Is(err, ErrEarningsLost), stats.TokensLost > 0)
-					testutil.RequireEqual(t, "ErrEarningsUnknown", errors.Is(err, ErrEarningsUnknown), stats.TokensUnknown > 0)
+					if !restarts {
+						testutil.RequireEqual(t, "CreditEarned", stats.CreditEarned, f.readBalance("uploader").Earned)
+					}
 				})
 			})
 		}
 	}
+}
+
+// The page sends its final redemption as it closes, and returns when the ledger no longer has the index.
+func TestFinalRedemptionOfAClosedPageIsConfirmedAfterTheRetention(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		wallet := new(MemoryStore)
+		uploader := f.startClient("uploader", withWallet(wallet))
+		f.startPair(f.startClient("downloader"), uploader).transferChunks(5)
+		f.interceptNext(1, protocol.TypePackedRedeem, nil, true)
+		closePage(uploader)
+		advanceTime(2 * protocol.ClosedIndexRetention)
+		var events []RedeemEvent
+		returned := f.startClient("uploader", withWallet(wallet), withRedeemLog(&events))
+		testutil.RequireNoError(t, returned.Close(t.Context()))
+		testutil.RequireEqual(t, "TokensUnknown", returned.Stats().TokensUnknown, 0)
+		if len(events) != 1 || !events[0].Acknowledged || events[0].CreditedIndex.IsKnown {
+			t.Errorf("events are %+v, expected one acknowledgement without an index", events)
+		}
+	})
 }
 
 // One claim on a chain is credited, and the chain is sealed before its twin is submitted.

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -69,11 +68,16 @@ func (o *opener) startJoin(now time.Time) {
 }
 
 func (o *opener) completeJoin(orders []chainOrder, reply *protocol.Joined, timing Timing, refusal *Error) {
-	now, isUsable := timing.DoneAt, o.release != nil && !reply.Recovered
-	if o.join.isPending = false; refusal != nil || len(reply.Payees) > len(orders) || len(reply.Payees) != len(reply.Opened.Results) {
-		// The session has ended, or the service is being upgraded. Each Offer then opens its own chain.
+	now, release := timing.DoneAt, o.release
+	isUsable := release != nil && !reply.Recovered
+	o.join.isPending = false
+	if refusal == nil && (len(reply.Payees) > len(orders) || len(reply.Payees) != len(reply.Opened.Results)) {
+		refusal = protocol.Errorf(CodeUnknown, "the reply has %d payees and %d results", len(reply.Payees), len(reply.Opened.Results))
+	}
+	if refusal != nil {
+		// Each Offer then opens its own chain.
 		o.openInFlight, o.release = false, nil
-		o.session, o.sequence = payword.NewClientSession(), 0
+		o.dropSession(refusal.Reason)
 		o.swarm.findPeers(o.join.candidateCount, now)
 		return
 	}
@@ -93,7 +97,18 @@ func (o *opener) completeJoin(orders []chainOrder, reply *protocol.Joined, timin
 		}
 	}
 	o.completeOpen(orders, &reply.Opened, timing, nil)
+	if reply.Recovered && release != nil && len(orders) > 0 {
+		o.releaseRecovered(release, now)
+	}
 	queueCallback(o.env, o.env.config.Handlers.Peers, reply.Peers.Candidates)
+}
+
+// releaseRecovered sends release, the repeat of a Join whose chains were opened for an earlier connection. Their
+// payees may have reconnected too, and only a gateway can reach them by account. The session's next request
+// would make the ledger forget those chains, so it waits.
+func (o *opener) releaseRecovered(release Message, now time.Time) {
+	o.openInFlight = true
+	o.env.requests.startRequest(now, release, new(protocol.Joined), func(Timing, *Error) { o.openInFlight = false })
 }
 
 func (j *joinState) findUnadopted(candidate Candidate) int {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Observer receives the outcome of every ledger request that the client makes
@@ -75,6 +76,8 @@ type RedeemEvent struct {
 	// CreditedCount is the number of tokens that the last attempt credited. It
 	// excludes those that an attempt with a lost reply had already credited.
 	CreditedCount uint16
+	// CreditedIndex is the number of the chain's tokens that are credited, if the reply states it.
+	CreditedIndex protocol.OptionalIndex
 	// TokenCount is the number of tokens above the previous acknowledgement. For
 	// SourceEarned, they arrived from OldestTokenAt to NewestTokenAt.
 	TokenCount                   uint16
@@ -94,10 +97,11 @@ type Stats struct {
 	Connections                  int64
 	FramesSent, FramesReceived   int64
 	SignalsSent, SignalsReceived int64
-	// TokensPaid were revealed, at a cost of CreditPaid micro-credits.
+	// TokensPaid were revealed, at a cost of CreditPaid micro-credits. Both are upper bounds of the charge. They
+	// fall when the reply to the last token of an abandoned pair shows that its chain was closed below that token.
 	TokensPaid, CreditPaid int64
-	// TokensEarned were accepted. CreditEarned is their value after fees, without
-	// those that are lost or unknown.
+	// TokensEarned were accepted, or were submitted by their payer on an accepted chain. CreditEarned
+	// is their value after fees, without those that are lost or unknown.
 	TokensEarned, CreditEarned int64
 	// TokensLost, worth CreditLost after fees, were accepted by this process or found
 	// in its wallet, and then refused permanently.

@@ -30,11 +30,11 @@ type opener struct {
 	redeemer *redeemer
 	swarm    *swarm
 	payers   []*Payer
-	// session is chosen by the client. If the ledger refuses that, it is zero until the
-	// ledger issues one. Each process starts its own, so an old copy of a wallet cannot
-	// repeat a sequence.
-	session  payword.SessionID
-	sequence uint32
+	// namesNextSession lets the next open name and start its own session. Otherwise a zero session waits for one
+	// that the ledger issues. Each process starts its own, so an old copy of a wallet cannot repeat a sequence.
+	namesNextSession bool
+	session          payword.SessionID
+	sequence         uint32
 	// sessionNotBefore delays StartSession after sessionRefusalCount refusals.
 	sessionNotBefore    time.Time
 	sessionRefusalCount int
@@ -62,8 +62,6 @@ type chainOrder struct {
 	// idealLength is the length before any limit.
 	idealLength int
 }
-
-func (o *opener) hasSession() bool { return o.session != payword.SessionID{} }
 
 // findDeadline returns when an Open or its session forces a frame, or zero.
 func (o *opener) findDeadline() (deadline time.Time) {
@@ -117,10 +115,10 @@ func (o *opener) startOpen(now time.Time) bool {
 
 // beginOpen takes the session's next sequence for orders. The caller sends the result.
 func (o *opener) beginOpen(orders []chainOrder, now time.Time) protocol.Open {
-	o.sequence++
+	session, sequence := o.takeSequence()
 	o.openInFlight = true
 	return protocol.Open{
-		Session: o.session, Sequence: o.sequence, UseCash: o.env.config.UseCash, Urgent: !o.env.pairing.hasCommitment,
+		Session: session, Sequence: sequence, UseCash: o.env.config.UseCash, Urgent: !o.env.pairing.hasCommitment,
 		Chains: o.buildChainRequests(orders, now),
 	}
 }
@@ -178,39 +176,6 @@ func (o *opener) selectPayers(now time.Time) []*Payer {
 	return due[:min(len(due), protocol.MaxChainsPerOpen)]
 }
 
-// registerAccount starts a session if the process has sent the ledger nothing. The ledger
-// credits a payer's submission only to an account that it knows, so a payee registers
-// before it could vanish.
-func (o *opener) registerAccount(now time.Time) {
-	if o.session.IsClientSession() && o.sequence == 0 && !o.env.pairing.hasCommitment && !o.env.closing {
-		o.session = payword.SessionID{}
-		o.startSession(now)
-		o.env.schedule(now)
-	}
-}
-
-func (o *opener) startSession(now time.Time) {
-	if o.startingSession || o.env.closing || now.Before(o.sessionNotBefore) {
-		return
-	}
-	o.startingSession = true
-	reply := new(protocol.SessionStarted)
-	o.env.requests.startRequest(now, &protocol.StartSession{}, reply, func(timing Timing, refusal *Error) {
-		o.startingSession = false
-		if refusal == nil {
-			o.session, o.sequence, o.sessionRefusalCount = reply.Session, 0, 0
-			o.env.generation = reply.Session.Generation
-			o.env.recordBalance(BalanceEvent{Timing: timing, Balance: reply.Balance})
-			return
-		}
-		o.sessionRefusalCount++
-		o.sessionNotBefore = timing.DoneAt.Add(refusalBackoff.drawDelay(o.sessionRefusalCount, 0))
-		for _, payer := range o.payers {
-			payer.setRefusal(refusal)
-		}
-	})
-}
-
 // chooseChainLength returns the length to request, and the length that the pair
 // would get if it risked no escrow.
 func (o *opener) chooseChainLength(payer *Payer, now time.Time) (length, idealLength int) {
@@ -235,10 +200,7 @@ func (o *opener) completeOpen(orders []chainOrder, reply *protocol.Opened, timin
 	}
 	if refusal != nil && isSessionRefusal(refusal.Reason) {
 		// The session expired, or other devices displaced it. The chains remain due.
-		if o.session = payword.NewClientSession(); o.sequence == 1 {
-			o.session = payword.SessionID{} // Brokers that are being upgraded start no such session.
-		}
-		o.sequence = 0
+		o.dropSession(refusal.Reason)
 		for index := range orders {
 			order := &orders[index]
 			order.payer.opening, order.payer.openDueAt = false, order.dueAt
@@ -279,10 +241,6 @@ func (o *opener) planRefusedOrders(orders []chainOrder, now time.Time) {
 	}
 }
 
-func isSessionRefusal(code Code) bool {
-	return code == protocol.CodeUnknownSession || code == protocol.CodeStaleSequence || code == protocol.CodeConflict
-}
-
 // checkResult returns nil if result holds a commitment on the ordered chain.
 func (order *chainOrder) checkResult(result *protocol.OpenResult) *Error {
 	if result.Code != CodeOK {
@@ -306,7 +264,6 @@ func (o *opener) completeOrder(order *chainOrder, commitment *payword.Commitment
 		payer.setRefusal(refusal)
 		return
 	}
-	o.env.generation = commitment.Terms.Chain.Generation
 	event.Terms, event.First, o.env.pairing.hasCommitment = commitment.Terms, !o.env.pairing.hasCommitment, true
 	queueCallback(o.env, o.env.config.Observer.Open, event)
 	payer.setRefusal(nil)

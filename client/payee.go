@@ -218,7 +218,7 @@ func (p *Payee) findChain(id payword.ChainID) *claim {
 }
 
 // Close ends the pair. Its chains are finalized with the next redemptions. If bytes are unpaid,
-// they first wait for up to 30 s for the token that Payer.Abandon sends through the gateway.
+// they first wait for 30 s, in which Payer.Abandon can submit the missing token.
 func (p *Payee) Close() {
 	p.earner.env.mutex.Lock()
 	defer p.earner.env.mutex.Unlock()
@@ -239,7 +239,7 @@ func (p *Payee) close(now time.Time) {
 	}
 	e, isOwed := p.earner, p.countUnpaidBytes(0) > 0
 	for _, chain := range p.chains {
-		if !isOwed || chain.isReleased {
+		if !isOwed {
 			e.redeemer.finalizeClaim(chain, now)
 		}
 	}

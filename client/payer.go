@@ -349,12 +349,12 @@ func (p *Payer) SetPeer(peer PeerID) {
 	p.peer = peer
 }
 
-// Close ends a pair whose payee knows of the end, or that never connected. It
+// Close ends a pair whose payee has confirmed the last payment, or that never connected. It
 // releases the commitments that were not taken.
 func (p *Payer) Close() { p.lockAndClose(false) }
 
-// Abandon ends a pair whose connection failed. It releases all unused
-// commitments, and sends the last revealed tokens to both the payee and the ledger.
+// Abandon ends a pair whose payee may have missed a commitment or a payment. It releases all unused
+// commitments, and submits the last revealed tokens to the ledger, whose reply corrects Stats.CreditPaid.
 func (p *Payer) Abandon() { p.lockAndClose(true) }
 
 func (p *Payer) lockAndClose(abandoned bool) {
@@ -377,7 +377,7 @@ func (p *Payer) close(now time.Time, abandoned bool) {
 		if !chain.taken || abandoned && chain.revealedIndex == 0 {
 			o.releaseCommitment(p.peer, chain.buildCommitment(), now)
 		} else if abandoned {
-			o.releaseUsedChain(p.peer, chain, now)
+			o.submitLastToken(chain, now)
 		}
 	}
 	// A payee that never received a commitment has left no chain open, and after Suspend the fault is the payer's.

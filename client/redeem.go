@@ -18,8 +18,7 @@ var (
 	// ErrEarningsLost reports tokens that are not credited and never will be.
 	ErrEarningsLost = errors.New("client: earnings are lost")
 	// ErrEarningsUnknown reports tokens that can no longer be redeemed, but that their payer or an
-	// earlier attempt may have submitted in time. The ledger keeps no record of a sealed chain, and
-	// the account's earnings have grown by enough to include them.
+	// earlier attempt may have submitted in time. The ledger no longer has the index of their chain.
 	ErrEarningsUnknown = errors.New("client: it is unknown whether earnings were credited")
 )
 
@@ -52,10 +51,6 @@ type redeemer struct {
 	tokensEarned, creditEarned int64
 
 	lost, unknown droppedEarnings
-	// highestEarned is the highest Balance.Earned in a reply to a redemption, since the last
-	// reply that no other had overtaken. balanceReplyCount counts the replies with a balance.
-	highestEarned     int64
-	balanceReplyCount int
 	// storedNotBefore pauses the claims from wallets after one was refused as rate_limited.
 	storedNotBefore time.Time
 }
@@ -103,7 +98,6 @@ func (r *redeemer) isFull() bool { return len(r.claims) >= maxClaims }
 // addEarnedClaim makes added, a zero value, the claim on a chain that pays this process.
 func (r *redeemer) addEarnedClaim(added *claim, commitment *payword.Commitment) {
 	added.redemption = payword.Redemption{Terms: commitment.Terms, Anchor: commitment.Anchor, Token: commitment.Anchor.Token}
-	added.explainedEarnings, added.initialEarnings, added.generation = r.env.balance.Earned, r.env.balance.Earned, r.env.generation
 	r.claims = append(r.claims, added)
 }
 
@@ -119,8 +113,8 @@ func (r *redeemer) addPayerClaim(redemption payword.Redemption, now time.Time) {
 func (r *redeemer) addStoredClaims(stored []storedClaim, account payword.AccountID, now time.Time) {
 	for _, entry := range stored {
 		added := &claim{
-			redemption: entry.redemption, source: SourcePayer, isStored: true, sentEarlier: entry.sent, explainedEarnings: entry.explainedEarnings,
-			generation: entry.generation, acknowledgedIndex: entry.redemption.Anchor.Index, unsentSince: now,
+			redemption: entry.redemption, source: SourcePayer, isStored: true, sentEarlier: entry.sent,
+			acknowledgedIndex: entry.redemption.Anchor.Index, unsentSince: now,
 		}
 		if entry.redemption.Terms.Payee.Account == account {
 			added.source = SourceWallet
@@ -134,7 +128,7 @@ func (r *redeemer) addStoredClaims(stored []storedClaim, account payword.Account
 func (r *redeemer) listStoredClaims() (stored []storedClaim) {
 	for _, claim := range r.claims {
 		if claim.countUnredeemed() > 0 || claim.redemption.Final {
-			stored = append(stored, storedClaim{claim.redemption, claim.sentEarlier || claim.isAwaitingReply(), claim.explainedEarnings, claim.generation})
+			stored = append(stored, storedClaim{claim.redemption, claim.sentEarlier || claim.isAwaitingReply()})
 		}
 	}
 	return stored
@@ -142,13 +136,20 @@ func (r *redeemer) listStoredClaims() (stored []storedClaim) {
 
 // acceptPayment verifies payment, and returns the number of tokens that it adds to claim.
 func (r *redeemer) acceptPayment(claim *claim, payment *Payment, now time.Time) (newTokenCount int, err error) {
+	unredeemedCount := claim.countUnredeemed()
 	if newTokenCount, err = claim.acceptPayment(payment, now); newTokenCount > 0 {
-		r.unredeemedTokens += newTokenCount
-		r.tokensEarned += int64(newTokenCount)
-		r.creditEarned += claim.computeEarning(newTokenCount)
+		// The tokens that the ledger has already stated as credited were counted then.
+		uncountedCount := claim.countUnredeemed() - unredeemedCount
+		r.unredeemedTokens += uncountedCount
+		r.addEarnings(claim, uncountedCount)
 		r.wallet.markChanged(now)
 	}
 	return newTokenCount, err
+}
+
+func (r *redeemer) addEarnings(claim *claim, tokenCount int) {
+	r.tokensEarned += int64(tokenCount)
+	r.creditEarned += claim.computeEarning(tokenCount)
 }
 
 // finalizeClaim irrevocably stops the acceptance of tokens, and marks the next redemption final.
@@ -210,9 +211,6 @@ func (r *redeemer) takeLoss() error {
 
 // dropEarnings adds tokenCount unredeemed tokens of claim to outcome, and returns their value.
 func (r *redeemer) dropEarnings(claim *claim, tokenCount int, outcome *droppedEarnings, cause error) (credit int64) {
-	if tokenCount == 0 {
-		return 0
-	}
 	credit = claim.computeEarning(tokenCount)
 	outcome.tokenCount, outcome.credit, outcome.cause = outcome.tokenCount+int64(tokenCount), outcome.credit+credit, cause
 	if claim.source == SourceEarned {
@@ -257,6 +255,9 @@ func (r *redeemer) findClaimDeadline(claim *claim) time.Time {
 	deadline := claim.unsentSince.Add(r.maxTokenAge)
 	if claim.isCancellation() {
 		deadline = claim.unsentSince.Add(maxCancellationAge)
+	} else if claim.source == SourcePayer && !claim.isStored {
+		// The payee of a broken pair waits for this token for only lastTokenTimeout.
+		deadline = findEarliest(deadline, r.env.pairing.postpone(claim.unsentSince))
 	}
 	if claim.countUnredeemed()*amountTriggerDivisor >= r.env.config.Policy.MaxUnredeemedTokens {
 		deadline = findEarliest(deadline, claim.newestTokenAt)

@@ -52,42 +52,20 @@ func (r *redeemer) submitClaims(claims []*claim, now time.Time) {
 		redeem.Redemptions[index] = claim.redemption
 		submissions[index] = submission{claim, &redeem.Redemptions[index], findEarliest(r.findClaimDeadline(claim), now), claim.newestTokenAt}
 	}
-	reply, heldClaims, earlierReplyCount := new(protocol.Redeemed), slices.Clone(r.claims), r.balanceReplyCount
-	complete := func(timing Timing, refusal *Error) {
+	reply := new(protocol.Redeemed)
+	pending := r.env.requests.startRequest(now, redeem, reply, func(timing Timing, refusal *Error) {
 		if refusal == nil && len(reply.Results) != len(submissions) {
 			refusal = protocol.Errorf(CodeUnknown, "the reply has %d results for %d redemptions", len(reply.Results), len(submissions))
 		}
-		earned := int64(unknownEarnings)
-		if refusal == nil && reply.HasBalance {
-			if r.balanceReplyCount == earlierReplyCount {
-				// No reply has overtaken this one, so a higher value is from before a restore.
-				r.highestEarned = 0
-			}
-			r.balanceReplyCount++
-			// A later reply may have overtaken this one, and its credit have been recorded.
-			r.highestEarned = max(r.highestEarned, reply.Balance.Earned)
-			earned = r.highestEarned
-			for index, result := range reply.Results {
-				recordCredit(heldClaims, submissions[index].claim, result)
-			}
-		}
 		for index := range submissions {
 			if refusal != nil {
-				r.completeSubmission(&submissions[index], protocol.RedeemResult{Code: refusal.Reason}, earned, timing)
+				r.completeSubmission(&submissions[index], &protocol.RedeemResult{Code: refusal.Reason}, timing)
 			} else {
-				r.completeSubmission(&submissions[index], reply.Results[index], earned, timing)
+				r.completeSubmission(&submissions[index], &reply.Results[index], timing)
 			}
 		}
 		if refusal == nil && reply.HasBalance {
-			r.forgetRolledBackEarnings(heldClaims, reply.Balance.Earned, timing.DoneAt)
 			r.env.recordBalance(BalanceEvent{Timing: timing, Balance: reply.Balance})
-		}
-	}
-	pending := r.env.requests.startRequest(now, redeem, reply, func(timing Timing, refusal *Error) {
-		if refusal == nil && len(reply.Results) == len(claims) && needsGeneration(claims, reply.Results) {
-			r.checkGeneration(claims, reply.Results, timing, complete)
-		} else {
-			complete(timing, refusal)
 		}
 	})
 	for _, claim := range claims {
@@ -101,7 +79,7 @@ func isTokenRefusal(code Code) bool {
 	return slices.Contains([]Code{protocol.CodeAlreadyFinal, protocol.CodeExpired, protocol.CodeChainLost, protocol.CodeBadTag, protocol.CodeBadToken}, code)
 }
 
-func (r *redeemer) completeSubmission(sent *submission, result protocol.RedeemResult, earned int64, timing Timing) {
+func (r *redeemer) completeSubmission(sent *submission, result *protocol.RedeemResult, timing Timing) {
 	claim, now := sent.claim, timing.DoneAt
 	timing.DueAt = sent.dueAt
 	if result.Code == CodeAlreadyFinal && claim.redemption.Final {
@@ -113,34 +91,32 @@ func (r *redeemer) completeSubmission(sent *submission, result protocol.RedeemRe
 	}
 	event := RedeemEvent{
 		Timing: timing, Terms: sent.redemption.Terms, Index: sent.redemption.Index, Final: sent.redemption.Final,
-		Source: claim.source, Code: result.Code, CreditedCount: result.CreditedCount,
-		TokenCount:    sent.redemption.Index - claim.acknowledgedIndex,
+		Source: claim.source, Code: result.Code, CreditedCount: result.CreditedCount, CreditedIndex: result.CreditedIndex,
+		TokenCount:    sent.redemption.Index - min(claim.acknowledgedIndex, sent.redemption.Index),
 		OldestTokenAt: claim.inFlightSince, NewestTokenAt: sent.newestTokenAt,
-		// A chain has one final index, which the process that accepted its tokens chose.
-		Acknowledged: result.Code == CodeOK || result.Code == CodeAlreadyFinal && sent.redemption.Final,
 	}
-	event.Dropped = !event.Acknowledged && (isTokenRefusal(result.Code) || claim.source == SourcePayer && !result.Code.Retryable())
 	claim.request, claim.inFlightSince = nil, time.Time{}
-	if !event.Acknowledged && !event.Dropped {
+	isRefused := isTokenRefusal(result.Code) || claim.source == SourcePayer && result.Code != CodeOK && !result.Code.Retryable()
+	if result.Code != CodeOK && !isRefused {
 		claim.refusalCount++
 		claim.unsentSince, claim.retryAt = event.OldestTokenAt, now.Add(drawRefusalDelay(result.Code, claim.refusalCount))
 		r.reportRedemption(event, nil)
 		return
 	}
-	finishedIndex := event.Index
+	creditedIndex := claim.findCreditedIndex(event.Index, result)
+	r.recordCreditedIndex(claim, creditedIndex.Value)
+	event.Acknowledged = (result.Code == CodeOK || result.Code == CodeAlreadyFinal) && claim.acknowledgedIndex >= event.Index
+	event.Dropped = !event.Acknowledged
 	var loss *Error
-	if event.Dropped || result.Code == CodeAlreadyFinal {
-		finishedIndex, loss = claim.redemption.Index, r.recordLoss(claim, result.Code, earned)
+	if isRefused {
+		loss = r.dropRefusedTokens(claim, result.Code, creditedIndex.IsKnown)
 	}
 	r.reportRedemption(event, loss)
-	if claim.source != SourcePayer {
-		r.unredeemedTokens -= int(finishedIndex - claim.acknowledgedIndex)
-	}
-	claim.acknowledgedIndex, claim.refusalCount = finishedIndex, 0
+	claim.refusalCount = 0
 	if result.ReceiptTag != (payword.Tag{}) {
 		claim.redemption.Anchor = payword.Anchor{Index: event.Index, Token: sent.redemption.Token, Tag: result.ReceiptTag}
 	}
-	if event.Dropped || event.Final || claim.source != SourceEarned {
+	if isRefused || event.Final || claim.source != SourceEarned {
 		// Final keeps the pair from accepting tokens that nothing would redeem.
 		claim.redemption.Final = true
 		r.claims = removeElement(r.claims, claim)

@@ -9,6 +9,7 @@ import (
 	"hash/crc32"
 	"os"
 	"reflect"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -172,7 +173,6 @@ func TestSpendHasOneEffectAcrossRestarts(t *testing.T) {
 
 // fixtureContents is what testdata/wallet-v1.bin holds.
 var fixtureContents = walletContents{
-	version:      1,
 	account:      payword.AccountID{1},
 	pendingSpend: &spendRequest{purchase: protocol.Purchase{Session: payword.SessionID{Shard: 2, Generation: 3, Number: 4}, Sequence: 1, Purpose: PurposeBill, Amount: 5}},
 	claims: []storedClaim{{redemption: payword.Redemption{
@@ -198,7 +198,7 @@ func TestVersion1WalletStaysReadable(t *testing.T) {
 
 func TestVersion2WalletStaysReadable(t *testing.T) {
 	expected := fixtureContents
-	expected.version, expected.pendingSpend = 2, &spendRequest{purchase: fixtureContents.pendingSpend.purchase, conditional: true}
+	expected.pendingSpend = &spendRequest{purchase: fixtureContents.pendingSpend.purchase, conditional: true}
 	purchase := &expected.pendingSpend.purchase
 	purchase.QualityPrice, purchase.ExpiresAt, purchase.BillSpent = 21, 22, 23
 	expected.claims = []storedClaim{{redemption: fixtureContents.claims[0].redemption, sent: true}}
@@ -210,21 +210,34 @@ func TestVersion2WalletStaysReadable(t *testing.T) {
 }
 
 func TestVersion3And4WalletsStayReadable(t *testing.T) {
-	for version, explainedEarnings := range map[uint16]int64{3: 0, 4: 25} {
+	for _, version := range []int{3, 4} {
 		expected := fixtureContents
-		expected.version, expected.pendingSpend = version, &spendRequest{purchase: fixtureContents.pendingSpend.purchase}
+		expected.pendingSpend = &spendRequest{purchase: fixtureContents.pendingSpend.purchase}
 		expected.pendingSpend.purchase.BillPeriod = 24
-		expected.claims = []storedClaim{{redemption: fixtureContents.claims[0].redemption, explainedEarnings: explainedEarnings}}
+		expected.claims = []storedClaim{{redemption: fixtureContents.claims[0].redemption}}
 		contents, err := decodeWallet(testutil.Must(os.ReadFile(fmt.Sprintf("testdata/wallet-v%d.bin", version))))
 		if err != nil || !reflect.DeepEqual(*contents, expected) {
 			t.Errorf("contents are %+v with error %v, expected %+v", contents, err, expected)
 		}
-		testutil.RequireEqual(t, "selected version", selectWalletVersion(expected.claims), version)
+		if encoded := contents.encode(); !bytes.Equal(encoded, testutil.Must(os.ReadFile("testdata/wallet-v3.bin"))) {
+			t.Errorf("the contents of version %d are written as %x, expected the wallet of version 3", version, encoded)
+		}
+	}
+}
+
+// Release 0.5.0 stored a generation with each claim of a shard that had been restored.
+func TestVersion4WalletWithAGenerationStaysReadable(t *testing.T) {
+	data := testutil.Must(os.ReadFile("testdata/wallet-v4.bin"))
+	flagsOffset := len(data) - walletChecksumSize - 9
+	restored := slices.Concat(data[:flagsOffset], []byte{flagGeneration, 3, 0}, data[flagsOffset+1:len(data)-walletChecksumSize])
+	contents, err := decodeWallet(binary.LittleEndian.AppendUint32(restored, crc32.ChecksumIEEE(restored)))
+	if expected := testutil.Must(decodeWallet(data)); err != nil || !reflect.DeepEqual(contents, expected) {
+		t.Errorf("contents are %+v with error %v, expected %+v", contents, err, expected)
 	}
 }
 
 func TestDamagedWalletIsRefusedAndKept(t *testing.T) {
-	intact := fixtureContents.encode()
+	intact := testutil.Must(os.ReadFile("testdata/wallet-v1.bin"))
 	requireRefusal := func(damaged []byte, expected error) {
 		t.Helper()
 		store := &MemoryStore{data: damaged}
@@ -246,13 +259,21 @@ func TestDamagedWalletIsRefusedAndKept(t *testing.T) {
 }
 
 func FuzzDecodeWallet(f *testing.F) {
-	seed := fixtureContents.encode()
-	f.Add(seed[:len(seed)-walletChecksumSize])
+	for version := 1; version <= maxWalletVersion; version++ {
+		seed := testutil.Must(os.ReadFile(fmt.Sprintf("testdata/wallet-v%d.bin", version)))
+		f.Add(seed[:len(seed)-walletChecksumSize])
+	}
 	f.Fuzz(func(t *testing.T, prefix []byte) {
 		// A valid checksum lets the input reach the decoder behind it.
 		data := binary.LittleEndian.AppendUint32(bytes.Clone(prefix), crc32.ChecksumIEEE(prefix))
-		if contents, err := decodeWallet(data); err == nil && !bytes.Equal(contents.encode(), data) {
-			t.Errorf("%x is encoded again as %x", data, contents.encode())
+		contents, err := decodeWallet(data)
+		if err != nil {
+			return
+		}
+		encoded := contents.encode()
+		isWrittenVersion := binary.LittleEndian.Uint16(data[len(walletMagic):]) == writtenWalletVersion
+		if again, err := decodeWallet(encoded); err != nil || !reflect.DeepEqual(again, contents) || isWrittenVersion && !bytes.Equal(encoded, data) {
+			t.Errorf("%x is encoded again as %x, with error %v", data, encoded, err)
 		}
 	})
 }

@@ -113,7 +113,7 @@ func (p *Peer) acceptOfferLocked(offer *peerwire.Offer, account payword.AccountI
 	if err := p.credentials.checkTicketLocked(&offer.Ticket, account, offer.Track, now); err != nil {
 		return err
 	}
-	s := &sink{pair: p.newPair(account, offer.Track, now), payee: p.client.NewPayee(account)}
+	s := &sink{pair: p.newPair(account, offer.Track, now), payee: p.client.NewPayee(account), settled: make(chan struct{})}
 	if s.ticket = &offer.Ticket; offer.Standby {
 		p.uploader.standbySinks = append(p.uploader.standbySinks, s)
 	} else {

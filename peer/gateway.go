@@ -111,9 +111,9 @@ func (u *clientUsage) readStats() client.Stats {
 		end = *stopped
 	}
 	return client.Stats{
-		TokensEarned: end.TokensEarned - u.start.TokensEarned, CreditPaid: end.CreditPaid - u.start.CreditPaid,
-		// The loss of an earlier Peer's tokens also lowers CreditEarned.
-		CreditEarned: max(end.CreditEarned-u.start.CreditEarned, 0), CreditLost: end.CreditLost - u.start.CreditLost,
-		CreditUnknown: end.CreditUnknown - u.start.CreditUnknown,
+		TokensEarned: end.TokensEarned - u.start.TokensEarned,
+		// The ledger's reply on an earlier Peer's tokens can also lower these two.
+		CreditPaid: max(end.CreditPaid-u.start.CreditPaid, 0), CreditEarned: max(end.CreditEarned-u.start.CreditEarned, 0),
+		CreditLost: end.CreditLost - u.start.CreditLost, CreditUnknown: end.CreditUnknown - u.start.CreditUnknown,
 	}
 }

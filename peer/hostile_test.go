@@ -2,13 +2,12 @@ package peer
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
-	"io"
 	"math"
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -31,12 +30,10 @@ var everyMessage = []protocol.Message{
 
 func TestEveryMessageTypeIsForged(t *testing.T) {
 	for messageType := range protocol.Type(math.MaxUint8) {
-		// Without the body that the header announces, a defined type fails with io.EOF.
-		header := make([]byte, protocol.HeaderSize)
-		header[0], header[protocol.HeaderSize-2] = byte(messageType), 1
-		_, err := peerwire.NewReader(bytes.NewReader(header)).ReadMessage()
+		_, err := peerwire.NewReader(bytes.NewReader(protocol.BeginMessage(nil, messageType, 0))).ReadMessage()
+		isDefined := err == nil || !strings.Contains(err.Error(), "is not defined")
 		isForged := slices.ContainsFunc(everyMessage, func(message protocol.Message) bool { return message.Type() == messageType })
-		testutil.RequireEqual(t, fmt.Sprintf("type %d is in everyMessage", messageType), isForged, errors.Is(err, io.EOF))
+		testutil.RequireEqual(t, fmt.Sprintf("type %d is in everyMessage", messageType), isForged, isDefined)
 	}
 }
 

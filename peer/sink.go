@@ -3,6 +3,7 @@ package peer
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"time"
 
@@ -47,6 +48,8 @@ type sink struct {
 	paidAt, owedSince time.Time
 	// refusedSince is when the payee first refused a reservation since the last token or transfer, or zero.
 	refusedSince time.Time
+	// settled is closed by the downloader's Settled.
+	settled chan struct{}
 }
 
 func (s *sink) greetLocked(now time.Time) {
@@ -91,6 +94,26 @@ func (s *sink) readMessages(conn Conn) error {
 		if err != nil {
 			return err
 		}
+		if message.Type() == peerwire.TypeSettled {
+			// The downloader closes the connection once it has the confirmation, which a close here could discard.
+			close(s.settled)
+			_, _ = io.Copy(io.Discard, conn) // The drain has a timeout.
+			return errStopped
+		}
+	}
+}
+
+// writeGoodbye sends the last messages, and then confirms the downloader's Settled.
+func (s *sink) writeGoodbye(conn Conn, messages []byte) error {
+	if _, err := conn.Write(protocol.AppendMessage(messages, 0, &peerwire.Goodbye{})); err != nil {
+		return err
+	}
+	select {
+	case <-s.ctx.Done():
+		return nil
+	case <-s.settled:
+		_, err := conn.Write(protocol.AppendMessage(nil, 0, &peerwire.Settled{}))
+		return err
 	}
 }
 
@@ -146,10 +169,8 @@ func (s *sink) handleMessage(message protocol.Message) (err error) {
 		err = s.enqueueRequestLocked(message, now)
 	case *peerwire.Echo:
 		s.recordEchoLocked(message.RequestID, now)
-	case *peerwire.Goodbye:
+	case *peerwire.Goodbye, *peerwire.Settled:
 		s.stopLocked(now)
-	case *peerwire.Settled:
-		err = errStopped
 	default:
 		err = fmt.Errorf("%w: downloader sent message type %d", peerwire.ErrViolation, message.Type())
 	}

@@ -70,11 +70,10 @@ type source struct {
 	isStalled bool
 	// isReceiving is true from the first piece of a chunk until its payment.
 	isReceiving bool
-	// resumedAt is the end of the last pause in a transfer that was longer than drainTimeout. The
-	// uploader may have ended its drain meanwhile, and so miss the tokens that follow.
-	resumedAt time.Time
 	// finished is set by the uploader's Goodbye.
 	finished bool
+	// isSettled is set by the uploader's Settled, which confirms every commitment and token.
+	isSettled bool
 }
 
 type request struct {
@@ -223,7 +222,7 @@ func (s *source) release(cause error) {
 	s.handleOutcomeLocked(cause, now)
 	switch {
 	case s.plan.Payer == nil:
-	case orderly && now.Sub(s.resumedAt) > drainTimeout:
+	case s.isSettled || orderly && !s.finished:
 		s.plan.Payer.Close()
 	default:
 		s.plan.Payer.Abandon()

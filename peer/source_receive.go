@@ -107,6 +107,12 @@ func (s *source) handleMessage(message protocol.Message, current *assembly) erro
 		s.sendLocked(&peerwire.Settled{})
 		p.downloader.planner.Remove(s.plan, now)
 		p.downloader.updatePairsLocked(now)
+	case *peerwire.Settled:
+		if !s.finished {
+			return fmt.Errorf("%w: Settled before Goodbye", peerwire.ErrViolation)
+		}
+		s.isSettled = true
+		return errStopped
 	default:
 		return fmt.Errorf("%w: uploader sent message type %d", peerwire.ErrViolation, message.Type())
 	}
@@ -156,16 +162,7 @@ func (s *source) receivePiece(conn Conn, piece *peerwire.Piece, current *assembl
 func (s *source) recordPiece() {
 	s.peer.mutex.Lock()
 	defer s.peer.mutex.Unlock()
-	now := time.Now()
-	s.recordProgressLocked(now)
-	s.pieceAt, s.isReceiving = now, true
-}
-
-// recordProgressLocked sets resumedAt if the outstanding requests have had no piece for drainTimeout.
-func (s *source) recordProgressLocked(now time.Time) {
-	if len(s.requests) > 0 && min(now.Sub(s.pieceAt), now.Sub(s.requests[0].sentAt)) > drainTimeout {
-		s.resumedAt = now
-	}
+	s.pieceAt, s.isReceiving = time.Now(), true
 }
 
 func (s *source) findRequestedChunk(index uint32) *manifest.Chunk {
@@ -191,7 +188,6 @@ func (s *source) discardAssembly(current *assembly) {
 // chunk is paid for even if the origin has supplied it meanwhile.
 func (s *source) payLocked(chunk *manifest.Chunk, now time.Time) error {
 	position := s.findRequest(s.encodeIndex(chunk.ID))
-	s.recordProgressLocked(now)
 	// Small chunks of alternate audio do not count towards the source's delay or usefulness.
 	if chunk.ID.Track == s.track {
 		s.delay = min((s.delay+now.Sub(s.requests[position].sentAt))/2, maxDelay)

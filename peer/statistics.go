@@ -31,7 +31,8 @@ type Statistics struct {
 	// TokensOwed is the price of UploadedBytes, and TokensReceived what has been paid.
 	TokensOwed, TokensReceived int64
 	// Spent is the price of the tokens paid, and Earned the value of
-	// TokensReceived after fees and losses, in micro-credits.
+	// TokensReceived after fees and losses, in micro-credits. After a broken pair, Spent is an upper
+	// bound and Earned a lower bound until the ledger has stated how far its chains are credited.
 	Spent, Earned uint64
 	// Lost is the value of the earned tokens, this Peer's or its wallet's, that the
 	// ledger refused permanently. Unknown is that of the tokens that can no longer be

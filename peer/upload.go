@@ -234,8 +234,7 @@ func (s *sink) writeMessages(conn Conn) error {
 		last := s.state == pairDraining && current == nil
 		s.peer.mutex.Unlock()
 		if last {
-			_, err := conn.Write(protocol.AppendMessage(messages, 0, &peerwire.Goodbye{}))
-			return err
+			return s.writeGoodbye(conn, messages)
 		}
 		if err := writeQueued(conn, messages); err != nil {
 			return err

@@ -18,8 +18,8 @@ const MaxChainsPerJoin = 4
 // ledger keeps the payees of the first attempt that reaches it.
 type Join struct {
 	CandidateCount uint8
-	// Release marks the repeat by a viewer that leaves before the reply. It opens no chain, and
-	// the gateway releases those of earlier attempts as for ReleaseOpen.
+	// Release marks the repeat by a viewer that leaves before the reply, or whose reply had Recovered. It
+	// opens no chain, and the gateway releases those of earlier attempts as for ReleaseOpen.
 	Release bool
 	// Open is encoded without its payees.
 	Open Open
@@ -43,7 +43,7 @@ func (m *Join) Transcode(c *codec.Codec) {
 type Joined struct {
 	Peers Peers
 	// Recovered reports that the chains were opened for an earlier connection, whose gateway
-	// may have released them. The viewer must release them too, and not pay with them.
+	// may have released them. The viewer must not pay with them, and repeats the Join with Release.
 	Recovered bool
 	// Payees and Opened.Results describe the first chains of the Join. The others got no payee.
 	Payees []PeerID

@@ -231,7 +231,7 @@ const (
 	SignalOffer SignalKind = iota + 1
 	SignalAnswer
 	SignalDecline
-	// SignalRelease carries a commitment for its payee to finalize. That of a used chain has the last payment in place of its signature.
+	// SignalRelease carries an unused commitment for its payee to finalize.
 	SignalRelease
 	// SignalGone comes from the gateway: the addressed peer is not connected.
 	SignalGone

@@ -36,6 +36,7 @@ type Service struct {
 	Balances      map[payword.AccountID]*protocol.Balance
 	Sessions      map[payword.SessionID]*Session
 	Chains        []*Chain
+	closingTimes  map[*Chain]time.Time
 	sessionCount  uint64
 	startedAt     time.Time
 	BillSpent     int64
@@ -46,8 +47,6 @@ type Service struct {
 	Entitlement payword.Entitlement
 	// ChainPrice, unless it is 0, replaces Price in the terms of new chains. Balances still move by Price.
 	ChainPrice uint32
-	// Generation is that of new sessions and chains.
-	Generation uint16
 	// Candidates, if set, is the reply to FindPeers.
 	Candidates []protocol.Candidate
 	// Tracker, if set, receives the announcements and replaces Candidates at each search.
@@ -78,6 +77,8 @@ type Chain struct {
 	Closed        bool
 	// Sealed is set by a test, to end the redemption window.
 	Sealed bool
+	// ClosedByRestore is set by a test, together with Closed.
+	ClosedByRestore bool
 }
 
 // Frame is a frame that a client has sent.
@@ -114,6 +115,7 @@ func New() *Service {
 		signingKey:    ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)),
 		authenticator: payword.NewAuthenticator([]byte("test key")),
 		Balances:      map[payword.AccountID]*protocol.Balance{},
+		closingTimes:  map[*Chain]time.Time{},
 		Sessions:      map[payword.SessionID]*Session{},
 	}
 }
@@ -277,7 +279,7 @@ func (c *Conn) applyMessage(message protocol.RawMessage) protocol.Message {
 		return balance
 	case protocol.TypeStartSession:
 		s.sessionCount++
-		id := payword.SessionID{Generation: s.Generation, Number: s.sessionCount}
+		id := payword.SessionID{Number: s.sessionCount}
 		s.Sessions[id] = new(Session)
 		return &protocol.SessionStarted{Session: id, Balance: *balance}
 	case protocol.TypeOpen:
@@ -358,7 +360,7 @@ func (s *Service) applyOpen(payer payword.AccountID, open *protocol.Open) protoc
 		balance.Allowance -= length * Price
 		balance.Escrow += length * Price
 		terms := payword.Terms{
-			Chain: payword.ChainID{Generation: s.Generation, Sequence: uint64(len(s.Chains))}, Salt: payword.DeriveSalt(open.Session, open.Sequence, uint8(position)),
+			Chain: payword.ChainID{Sequence: uint64(len(s.Chains))}, Salt: payword.DeriveSalt(open.Session, open.Sequence, uint8(position)),
 			Length: uint16(length), Price: cmp.Or(s.ChainPrice, Price), Fee: Fee, Class: payword.Allowance, Payer: payer, Payee: request.Payee, KeyID: 1,
 		}
 		s.Chains = append(s.Chains, &Chain{Terms: terms})
@@ -388,14 +390,20 @@ func (s *Service) applyRedemption(redemption *payword.Redemption, fromPayee bool
 		}
 	}
 	if chain.Closed {
-		return protocol.RedeemResult{Code: protocol.CodeAlreadyFinal}
+		result := protocol.RedeemResult{Code: protocol.CodeAlreadyFinal, WasFinalized: !chain.ClosedByRestore}
+		if result.WasFinalized && time.Since(s.closingTimes[chain]) <= protocol.ClosedIndexRetention {
+			result.CreditedIndex = protocol.NewKnownIndex(chain.RedeemedIndex)
+		}
+		return result
 	}
 	result := protocol.RedeemResult{CreditedCount: max(redemption.Index, chain.RedeemedIndex) - chain.RedeemedIndex}
 	chain.RedeemedIndex += result.CreditedCount
+	result.CreditedIndex = protocol.NewKnownIndex(chain.RedeemedIndex)
 	payee := s.FindBalance(terms.Payee.Account)
 	payee.Cash += int64(result.CreditedCount) * (Price - Fee)
 	payee.Earned += int64(result.CreditedCount) * (Price - Fee)
 	if chain.Closed = redemption.Final; chain.Closed {
+		s.closingTimes[chain] = time.Now()
 		payer := s.FindBalance(terms.Payer)
 		payer.Escrow -= int64(terms.Length) * Price
 		payer.Allowance += int64(terms.Length-chain.RedeemedIndex) * Price

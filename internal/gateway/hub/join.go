@@ -138,12 +138,13 @@ func (t *joinTable) handleJoinOpened(reply protocol.RawMessage) {
 		t.failJoin(j, refusal)
 		return
 	}
-	// The viewer may be paying with chains that a later connection has opened.
+	// The viewer may be paying with chains that a later connection has opened, even if this one seems
+	// to be open. So the gateway releases those only at the viewer's request.
 	isRecovered := assigned.Payer != j.peer
-	if j.state == joinReleasing && (j.request.Release || !isRecovered) {
+	if j.request.Release || j.state == joinReleasing && !isRecovered {
 		t.hub.releases.releaseCommitments(j.peer, assigned.Payees, assigned.Opened.Results)
 	}
-	if isRecovered && (j.request.Release || j.state != joinReleasing) {
+	if j.request.Release && isRecovered {
 		t.hub.releases.releaseRecovered(j.peer, assigned.Opened.Results)
 	}
 	t.answerJoin(j, &protocol.Joined{Peers: j.peers, Recovered: isRecovered, Payees: assigned.Payees, Opened: assigned.Opened})

@@ -1,7 +1,6 @@
 package hub
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -176,15 +175,10 @@ func TestLateAttemptOfAHalfOpenConnectionReleasesNoChainInUse(t *testing.T) {
 		other.answerSubmissions(granted)
 		alice.expectJoined(1, 1, false)
 		f.answerSubmissions(granted)
-		time.Sleep(recoveredReleaseDelays[0])
+		time.Sleep(recoveredReleaseDelays[len(recoveredReleaseDelays)-1])
 		synctest.Wait()
 		f.fleet.deliverItems()
-		var violation error
-		if len(bob.received) > 0 {
-			bob.expectSignal(protocol.SignalRelease)
-			violation = errors.New("the payee received the release of a chain that its payer got with Recovered = false")
-		}
-		testutil.ExpectBug(t, "K290", violation)
+		bob.expectNothing()
 	})
 }
 

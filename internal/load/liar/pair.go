@@ -2,6 +2,7 @@ package liar
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"sync"
@@ -98,7 +99,7 @@ func (p *pair) handleMessage(ctx context.Context, message protocol.Message) erro
 	case *peerwire.Goodbye:
 		return p.sendMessage(&peerwire.Goodbye{})
 	case *peerwire.Settled:
-		return io.EOF
+		return cmp.Or(p.sendMessage(&peerwire.Settled{}), io.EOF)
 	}
 	return nil
 }

@@ -26,7 +26,7 @@ const (
 )
 
 // Message types. The downloader sends the first five, the uploader the next
-// five, and both send Goodbye.
+// five, and both send Goodbye and Settled.
 const (
 	TypeInterest protocol.Type = iota + 2
 	TypeRequest
@@ -169,7 +169,7 @@ func (*Handle) Type() protocol.Type { return TypeHandle }
 func (m *Handle) Transcode(c *codec.Codec) { c.Array(m.Nonce[:]) }
 
 // Goodbye from the downloader withdraws the requests that have not started.
-// From the uploader it is the last message: the downloader sends the tokens that
+// From the uploader it follows the last chunk: the downloader sends the tokens that
 // it owes, and then Settled.
 type Goodbye struct{}
 
@@ -179,8 +179,8 @@ func (*Goodbye) Type() protocol.Type { return TypeGoodbye }
 // Transcode implements protocol.Message.
 func (*Goodbye) Transcode(*codec.Codec) {}
 
-// Settled is the downloader's last message. The uploader then closes the
-// connection, so that no transport discards a token that is still in transit.
+// Settled is the last message of each side. The uploader's answers the downloader's, and so confirms all
+// that has preceded that. The downloader then closes the connection.
 type Settled struct{}
 
 // Type implements protocol.Message.

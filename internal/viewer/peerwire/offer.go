@@ -9,7 +9,7 @@ import (
 )
 
 // Version is the version of the peer protocol.
-const Version = 2
+const Version = 3
 
 // Offer asks an uploader for a pair. It is the payload of an offer signal, or the
 // content of a SealedOffer. Through a gateway, the payload of the answer is the

@@ -87,8 +87,8 @@ func TestHaveIgnoresIndexesOutsideItsRange(t *testing.T) {
 func TestOfferRefusesUnknownVersion(t *testing.T) {
 	encoded := codec.Append(nil, &Offer{})
 	encoded[0] = Version + 1
-	if err := codec.Decode(encoded, new(Offer)); err == nil || !strings.Contains(err.Error(), "version 3") {
-		t.Errorf("error = %v, expected one that names version 3", err)
+	if err := codec.Decode(encoded, new(Offer)); err == nil || !strings.Contains(err.Error(), "version 4") {
+		t.Errorf("error = %v, expected one that names version 4", err)
 	}
 }
 

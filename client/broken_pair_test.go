@@ -5,9 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
-	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -56,6 +54,7 @@ func TestStatisticsMatchTheLedgerAfterALostToken(t *testing.T) {
 				pair, _ := f.startUnpaidPair(downloader, uploader)
 				breakPair(t, pair, downloader, uploader)
 				completeExchange()
+				advanceTime(lastTokenTimeout)
 				testutil.RequireNoError(t, uploader.Flush(t.Context()))
 				testutil.RequireEqual(t, "escrow", f.readBalance("downloader").Escrow, 0)
 				testutil.RequireNoError(t, downloader.Flush(t.Context()))
@@ -66,24 +65,54 @@ func TestStatisticsMatchTheLedgerAfterALostToken(t *testing.T) {
 	}
 }
 
-// The uploader has left when the token is repeated. Whichever side redeems first decides whether it counts.
-func TestStatisticsMatchTheLedgerAfterALostTokenAndRelease(t *testing.T) {
-	for _, isPayerFirst := range []bool{false, true} {
+// The uploader leaves without waiting for the token. Whichever side redeems first decides whether it counts.
+func TestStatisticsMatchTheLedgerIfTheUploaderLeavesWithoutTheToken(t *testing.T) {
+	for isPayerFirst, expectedCount := range map[bool]int{false: 2, true: 3} {
 		runSimulated(t, func(t *testing.T, f *fixture) {
 			downloader, uploader := f.startClient("downloader"), f.startClient("uploader")
 			pair, _ := f.startUnpaidPair(downloader, uploader)
 			if !isPayerFirst {
 				testutil.RequireNoError(t, uploader.Close(t.Context()))
 			}
-			f.interceptNext(1, protocol.TypeSignal, protocol.NewError(protocol.CodePeerGone), false)
 			pair.payer.Abandon()
 			testutil.RequireNoError(t, downloader.Flush(t.Context()))
 			if isPayerFirst {
 				testutil.RequireNoError(t, uploader.Close(t.Context()))
 			}
-			testutil.ExpectBug(t, "K228", f.compareStatistics(downloader, uploader))
+			testutil.RequireNoError(t, f.compareStatistics(downloader, uploader))
+			testutil.RequireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), expectedCount)
+			testutil.RequireEqual(t, "CreditPaid", downloader.Stats().CreditPaid, int64(expectedCount)*testPrice)
+			testutil.RequireEqual(t, "CreditEarned", uploader.Stats().CreditEarned, int64(expectedCount)*tokenEarning)
 		})
 	}
+}
+
+func TestTokenThatArrivesAfterItsCreditIsCountedOnce(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		downloader, uploader := f.startClient("downloader"), f.startClient("uploader")
+		pair, payment := f.startUnpaidPair(downloader, uploader)
+		pair.payer.Abandon()
+		completeExchange()
+		testutil.RequireNoError(t, uploader.Flush(t.Context()))
+		testutil.RequireEqual(t, "TokensEarned before the token", uploader.Stats().TokensEarned, 3)
+		testutil.RequireEqual(t, "new tokens of the pair", testutil.Must(pair.payee.AcceptPayment(payment)), 1)
+		testutil.RequireEqual(t, "UnredeemedTokens", uploader.Stats().UnredeemedTokens, 0)
+		testutil.RequireNoError(t, uploader.Close(t.Context()))
+		testutil.RequireNoError(t, f.compareStatistics(downloader, uploader))
+		testutil.RequireEqual(t, "CreditEarned", uploader.Stats().CreditEarned, 3*tokenEarning)
+	})
+}
+
+func TestSpendingStaysAnUpperBoundWithoutAnIndex(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		downloader, uploader := f.startClient("downloader"), f.startClient("uploader")
+		pair, _ := f.startUnpaidPair(downloader, uploader)
+		testutil.RequireNoError(t, uploader.Close(t.Context()))
+		advanceTime(2 * protocol.ClosedIndexRetention)
+		pair.payer.Abandon()
+		testutil.RequireNoError(t, downloader.Flush(t.Context()))
+		testutil.RequireEqual(t, "TokensPaid", downloader.Stats().TokensPaid, 3)
+	})
 }
 
 func TestChainOfASilentPayerIsFinalizedInTime(t *testing.T) {
@@ -110,22 +139,18 @@ func TestChainOfASilentPayerIsFinalizedInTime(t *testing.T) {
 	}
 }
 
-func TestReleaseNeedsItsPayerAndAGenuineToken(t *testing.T) {
+func TestReleaseOfAnAcceptedChainDoesNotFinalizeIt(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
-		uploader := f.startClient("uploader")
-		pair, payment := f.startUnpaidPair(f.startClient("downloader"), uploader)
-		pair.payee.Close()
-		sendRelease := func(sender string) {
-			release := payword.Commitment{Terms: f.Chains[0].Terms}
-			copy(release.Signature[:], codec.Append(nil, &payment))
-			f.findConn(uploader).Push(&Signal{Account: deriveAccount(sender), Kind: protocol.SignalRelease, Payload: codec.Append(nil, &release)})
-			completeExchange()
-			testutil.RequireNoError(t, uploader.Flush(t.Context()))
-			testutil.RequireEqual(t, "TokensEarned after the release of "+sender, uploader.Stats().TokensEarned, 2)
-			testutil.RequireEqual(t, "escrow after the release of "+sender, f.readBalance("downloader").Escrow > 0, sender != "downloader")
-		}
-		sendRelease("stranger")
-		payment.Index++
-		sendRelease("downloader")
+		downloader, uploader := f.startClient("downloader"), f.startClient("uploader")
+		payer, commitment := f.openChain(downloader, uploader)
+		pair := &testPair{t, payer, uploader.NewPayee(downloader.Account())}
+		testutil.RequireNoError(t, pair.payee.AcceptCommitment(commitment))
+		release := &Signal{Account: downloader.Account(), Kind: protocol.SignalRelease, Payload: testutil.Must(commitment.MarshalBinary())}
+		f.findConn(uploader).Push(release)
+		completeExchange()
+		testutil.RequireNoError(t, uploader.Flush(t.Context()))
+		pair.transferChunks(2)
+		testutil.RequireNoError(t, uploader.Close(t.Context()))
+		testutil.RequireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 2)
 	})
 }
