@@ -2,6 +2,8 @@
 // with one title of 500,000 viewers and 30,000 joins a second:
 //
 //	go test ./test/trackerload -run - -bench . -benchtime 1x
+//
+// An ordinary test run checks the answers under a small load.
 package trackerload_test
 
 import (
@@ -25,23 +27,27 @@ import (
 )
 
 const (
-	brokerCount    = 3
-	gatewayCount   = 146
-	viewerCount    = 500_000
-	joinsPerSecond = 30_000
-	offersPerJoin  = 3
+	brokerCount   = 3
+	offersPerJoin = 3
 	// signalSize is that of a WebRTC offer or answer.
 	signalSize       = 1000
 	announceInterval = 45 * time.Second
 	titleChunkCount  = 14_400
-	duration         = 15 * time.Second
 )
+
+// load is the size of a run.
+type load struct {
+	gatewayCount, viewerCount, joinsPerSecond int
+	// warmUp is the time in which the audience is announced, before the joins of duration.
+	warmUp, duration time.Duration
+}
 
 var signalPayload = make([]byte, signalSize)
 
 // gateway sends what a gateway would send for its share of the viewers. Each joiner
 // replaces a viewer, so the audience stays constant.
 type gateway struct {
+	load
 	route wire.Route
 
 	mutex    sync.Mutex
@@ -128,15 +134,15 @@ func (g *gateway) ReceiveItems(_ router.Tracker, items []byte) error {
 
 // run announces the audience, and from start makes joins at random times.
 func (g *gateway) run(start time.Time) {
-	peers := make([]protocol.PeerID, viewerCount/gatewayCount)
+	peers := make([]protocol.PeerID, g.viewerCount/g.gatewayCount)
 	g.mutex.Lock()
 	for slot := range peers {
 		peers[slot] = wire.BuildPeerID(g.route, uint32(slot), rand.Uint64())
 		g.announce(peers[slot], rand.N[uint32](titleChunkCount))
 	}
 	g.mutex.Unlock()
-	const meanGap = float64(time.Second * gatewayCount / joinsPerSecond)
-	for dueAt := start; dueAt.Sub(start) < duration; dueAt = dueAt.Add(time.Duration(rand.ExpFloat64() * meanGap)) {
+	meanGap := float64(time.Second) * float64(g.gatewayCount) / float64(g.joinsPerSecond)
+	for dueAt := start; dueAt.Sub(start) < g.duration; dueAt = dueAt.Add(time.Duration(rand.ExpFloat64() * meanGap)) {
 		time.Sleep(time.Until(dueAt))
 		g.mutex.Lock()
 		slot := rand.N(len(peers))
@@ -146,65 +152,86 @@ func (g *gateway) run(start time.Time) {
 		g.announce(peers[slot], 0)
 		g.send(1, peers[slot], &protocol.FindPeers{Count: 12}, true)
 		g.dueTimes = append(g.dueTimes, dueAt)
-		if rand.Float64() < viewerCount/announceInterval.Seconds()/joinsPerSecond {
+		if rand.Float64() < float64(g.viewerCount)/announceInterval.Seconds()/float64(g.joinsPerSecond) {
 			g.announce(peers[rand.N(len(peers))], rand.N[uint32](titleChunkCount))
 		}
 		g.mutex.Unlock()
 	}
 }
 
-func BenchmarkPopularTitle(b *testing.B) {
-	running := clustertest.Start(b, cluster.Options{BrokerCount: brokerCount, GatewayCount: 1})
+// startLoad returns at the first join. The returned function waits for the last one.
+func startLoad(t testing.TB, running *cluster.Cluster, size load) (gateways []*gateway, waitForJoins func()) {
 	network := testutil.Must(mtls.LoadNetwork(running.Config, cluster.Gateway(1)))
-	gateways := make([]*gateway, gatewayCount)
-	for index := range gateways {
-		g := &gateway{route: wire.Route(index), trackers: make(map[uint16]router.Tracker)}
-		defer router.Connect(running.Config, network, router.Options{Trackers: g, FlushDelay: 5 * time.Millisecond}).Close()
-		testutil.WaitUntil(b, time.Minute, "all trackers are available", func() bool {
+	for index := range size.gatewayCount {
+		g := &gateway{load: size, route: wire.Route(index), trackers: make(map[uint16]router.Tracker)}
+		t.Cleanup(router.Connect(running.Config, network, router.Options{Trackers: g, FlushDelay: 5 * time.Millisecond}).Close)
+		testutil.WaitUntil(t, time.Minute, "all trackers are available", func() bool {
 			g.mutex.Lock()
 			defer g.mutex.Unlock()
 			return len(g.trackers) == brokerCount
 		})
-		gateways[index] = g
+		gateways = append(gateways, g)
 	}
-	start := time.Now().Add(3 * time.Second)
+	start := time.Now().Add(size.warmUp)
 	var group sync.WaitGroup
 	for _, g := range gateways {
 		group.Go(func() { g.run(start) })
 	}
 	time.Sleep(time.Until(start))
+	return gateways, group.Wait
+}
+
+// checkAnswers requires three uploaders and their answers for every join, and returns the sorted latencies of the searches.
+func checkAnswers(t testing.TB, gateways []*gateway) (latencies []time.Duration) {
+	for _, g := range gateways {
+		testutil.WaitUntil(t, time.Minute, "every join and every offer has a reply", func() bool {
+			g.mutex.Lock()
+			defer g.mutex.Unlock()
+			isComplete := len(g.dueTimes) == 0 && g.answerCount == offersPerJoin*len(g.latencies)
+			if g.shortReplyCount+g.goneCount+g.removalCount > 0 {
+				t.Fatalf("gateway %d has %d replies with too few holders, %d undelivered signals and %d lost trackers, expected none",
+					g.route, g.shortReplyCount, g.goneCount, g.removalCount)
+			}
+			if isComplete {
+				latencies = append(latencies, g.latencies...)
+			}
+			return isComplete
+		})
+	}
+	slices.Sort(latencies)
+	return latencies
+}
+
+func TestMain(m *testing.M) { clustertest.RunTests(m) }
+
+func TestEveryJoinFindsUploadersThatAnswer(t *testing.T) {
+	running := clustertest.Start(t, cluster.Options{BrokerCount: brokerCount, GatewayCount: 1})
+	gateways, waitForJoins := startLoad(t, running, load{gatewayCount: 4, viewerCount: 8000, joinsPerSecond: 500, warmUp: time.Second, duration: time.Second})
+	waitForJoins()
+	if len(checkAnswers(t, gateways)) == 0 {
+		t.Error("the load has no join")
+	}
+}
+
+func BenchmarkPopularTitle(b *testing.B) {
+	size := load{gatewayCount: 146, viewerCount: 500_000, joinsPerSecond: 30_000, warmUp: 3 * time.Second, duration: 15 * time.Second}
+	running := clustertest.Start(b, cluster.Options{BrokerCount: brokerCount, GatewayCount: 1})
+	gateways, waitForJoins := startLoad(b, running, size)
 	titleBroker := &process.Process{Pid: int32(running.ProcessIDs()[cluster.Broker(1)])}
 	otherBroker := &process.Process{Pid: int32(running.ProcessIDs()[cluster.Broker(2)])}
 	titleSeconds, otherSeconds := measureCPUSeconds(titleBroker), measureCPUSeconds(otherBroker)
-	group.Wait()
-	b.ReportMetric((measureCPUSeconds(titleBroker)-titleSeconds)/duration.Seconds(), "title-broker-cores")
-	b.ReportMetric((measureCPUSeconds(otherBroker)-otherSeconds)/duration.Seconds(), "other-broker-cores")
+	waitForJoins()
+	b.ReportMetric((measureCPUSeconds(titleBroker)-titleSeconds)/size.duration.Seconds(), "title-broker-cores")
+	b.ReportMetric((measureCPUSeconds(otherBroker)-otherSeconds)/size.duration.Seconds(), "other-broker-cores")
 	b.ReportMetric(float64(testutil.Must(titleBroker.MemoryInfo()).RSS)/(1<<20), "title-broker-MiB")
-	time.Sleep(time.Second)
-	reportResults(b, gateways)
+	latencies := checkAnswers(b, gateways)
+	b.ReportMetric(float64(len(latencies))/size.duration.Seconds(), "joins/s")
+	b.ReportMetric(latencies[len(latencies)/2].Seconds()*1000, "search-p50-ms")
+	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, "search-p99-ms")
+	b.ReportMetric(0, "ns/op")
 }
 
 func measureCPUSeconds(broker *process.Process) float64 {
 	times := testutil.Must(broker.Times())
 	return times.User + times.System
-}
-
-func reportResults(b *testing.B, gateways []*gateway) {
-	var latencies []time.Duration
-	answerCount := 0
-	for _, g := range gateways {
-		g.mutex.Lock()
-		latencies, answerCount = append(latencies, g.latencies...), answerCount+g.answerCount
-		if len(g.dueTimes)+g.shortReplyCount+g.goneCount+g.removalCount > 0 {
-			b.Errorf("gateway %d has %d unanswered joins, %d replies with too few holders, %d undelivered signals and %d lost trackers, expected none",
-				g.route, len(g.dueTimes), g.shortReplyCount, g.goneCount, g.removalCount)
-		}
-		g.mutex.Unlock()
-	}
-	testutil.RequireEqual(b, "answers", answerCount, offersPerJoin*len(latencies))
-	slices.Sort(latencies)
-	b.ReportMetric(float64(len(latencies))/duration.Seconds(), "joins/s")
-	b.ReportMetric(latencies[len(latencies)/2].Seconds()*1000, "search-p50-ms")
-	b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, "search-p99-ms")
-	b.ReportMetric(0, "ns/op")
 }
