@@ -166,6 +166,17 @@ func (r *recorder) startLoad(ctx context.Context, options Options, others ...fun
 }
 
 func (n *injector) injectFaults(options Options) {
+	n.runSchedule(options, func(name string) {
+		start := n.readClock()
+		faults[name](n)
+		n.history.Faults = append(n.history.Faults, Interval{name, start, n.readClock()})
+		n.requireWritesOnceHealthy()
+		n.waitUntilRepaired()
+	})
+}
+
+// runSchedule calls inject with the names of options.Faults, in the order and for the time that options sets.
+func (n *injector) runSchedule(options Options, inject func(name string)) {
 	// The schedule has its own generator, so that timing does not change it.
 	schedule, endTime := rand.New(rand.NewPCG(options.Seed, 2)), n.readClock()+options.Duration
 	for round := 0; len(options.Faults) > 0; round++ {
@@ -176,12 +187,9 @@ func (n *injector) injectFaults(options Options) {
 			if n.err != nil || (round > 0 && n.readClock() >= endTime) {
 				return
 			}
-			name, start := options.Faults[index], n.readClock()
-			options.Logf("%7.3f s: %s, with the brokers in the order %v", start.Seconds(), name, n.shuffled)
-			faults[name](n)
-			n.history.Faults = append(n.history.Faults, Interval{name, start, n.readClock()})
-			n.requireWritesOnceHealthy()
-			n.waitUntilRepaired()
+			name := options.Faults[index]
+			options.Logf("%7.3f s: %s, with the brokers in the order %v", n.readClock().Seconds(), name, n.shuffled)
+			inject(name)
 			if n.err != nil {
 				n.err = fmt.Errorf("fault %s: %w", name, n.err)
 			}

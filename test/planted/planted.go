@@ -3,6 +3,7 @@
 package planted
 
 import (
+	"cmp"
 	"encoding/json"
 	"os"
 	"path/filepath"
@@ -13,8 +14,8 @@ import (
 // Bug replaces the only occurrence of Original in File, a path below internal/.
 type Bug struct{ Name, File, Original, Replacement string }
 
-// WriteOverlay returns the path of a go build overlay that contains bugs, each in
-// a file of its own. The working directory must be a package directly below test/.
+// WriteOverlay returns the path of a go build overlay that contains bugs.
+// The working directory must be a package directly below test/.
 func WriteOverlay(t testing.TB, bugs ...Bug) string {
 	t.Helper()
 	requireNoError := func(err error) {
@@ -26,7 +27,7 @@ func WriteOverlay(t testing.TB, bugs ...Bug) string {
 	for _, bug := range bugs {
 		path, err := filepath.Abs(filepath.Join("..", "..", "internal", bug.File))
 		requireNoError(err)
-		source, err := os.ReadFile(path)
+		source, err := os.ReadFile(cmp.Or(replacements[path], path))
 		requireNoError(err)
 		if count := strings.Count(string(source), bug.Original); count != 1 {
 			t.Fatalf("%s contains %q %d times, expected once", path, bug.Original, count)
