@@ -11,7 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -22,9 +24,12 @@ var restoresFlag = flag.Uint64("restores", 0, "run TestRestoreOfUnevenArchives w
 // restoreRun is a cluster that is restored from an archive whose shards end at different times.
 type restoreRun struct {
 	*injector
-	t *testing.T
+	t          testing.TB
+	executable string
 	// backupTimes holds, by shard, the start of the last backup that the archive includes.
 	backupTimes [shardCount]time.Duration
+	// endTimes holds, by shard, a time after which the archive has no write.
+	endTimes [shardCount]time.Duration
 }
 
 // TestRestoreOfUnevenArchives repeats every deposit and redemption after a restore.
@@ -38,7 +43,8 @@ func TestRestoreOfUnevenArchives(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			options := Options{Seed: seed, DeviceCount: 3}
-			r := &restoreRun{t: t, injector: testutil.Must(newInjector(t.Context(), clustertest.Start(t, NewClusterOptions(3, 3)), options))}
+			injector := testutil.Must(newInjector(t.Context(), clustertest.Start(t, NewClusterOptions(3, 3)), options))
+			r := &restoreRun{injector: injector, t: t, executable: clustertest.BuildExecutable(t)}
 			archive := r.buildUnevenArchive(options)
 			r.apply(r.shuffled, r.cluster.Kill, r.cluster.WipeDisk)
 			var restored struct {
@@ -46,7 +52,7 @@ func TestRestoreOfUnevenArchives(t *testing.T) {
 			}
 			testutil.RequireNoError(t, json.Unmarshal(r.runCommand("restore", "--json", "--archive", archive), &restored))
 			t.Logf("%d operations, restored with %+v", len(r.history.Operations), restored)
-			r.apply(r.shuffled, r.cluster.Restart)
+			r.startRestored()
 			operations := slices.Clone(r.history.Operations)
 			earnedLimits := r.repeatRedemptions(operations)
 			paidIn := r.repeatDeposits(operations)
@@ -58,8 +64,17 @@ func TestRestoreOfUnevenArchives(t *testing.T) {
 	}
 }
 
+// startRestored starts the brokers, and replaces the admin tokens, which the restore has ended.
+func (r *restoreRun) startRestored() {
+	settings := r.cluster.Config
+	settings.SetRestore(testutil.Must(config.Load(settings.Directory)).Restore)
+	r.admin = testutil.Must(adminclient.New(settings, ""))
+	testutil.RequireNoError(r.t, r.loadAuthorities(r.ctx, settings))
+	r.apply(r.shuffled, r.cluster.Restart)
+}
+
 func (r *restoreRun) runCommand(arguments ...string) []byte {
-	command := exec.CommandContext(r.ctx, clustertest.BuildExecutable(r.t), append(arguments, "--dir", r.cluster.Config.Directory)...)
+	command := exec.CommandContext(r.ctx, r.executable, append(arguments, "--dir", r.cluster.Config.Directory)...)
 	command.Stderr = r.t.Output()
 	return testutil.Must(command.Output())
 }
@@ -74,6 +89,7 @@ func (r *restoreRun) buildUnevenArchive(options Options) string {
 		r.hold()
 		r.backupTimes[shard] = r.readClock()
 		r.runCommand("backup", "--archive", complete)
+		r.endTimes[shard] = r.readClock()
 		name := fmt.Sprintf("shard-%04d", shard)
 		testutil.RequireNoError(r.t, os.CopyFS(filepath.Join(uneven, name), os.DirFS(filepath.Join(complete, name))))
 		if index == 0 {
@@ -90,6 +106,28 @@ func (r *restoreRun) repeatOperation(o Operation) *Attempt {
 	return r.sendUntilDefinite(r.ctx, r.random, &o, 0)
 }
 
+// findChainsWithLostClose returns the chains that the payee's shard may have closed after the end of its archive, and before the
+// end of the payer's. Their escrow is then settled, so the restore closes them at the payee too.
+func (r *restoreRun) findChainsWithLostClose(operations []*Operation) map[payword.ChainID]bool {
+	chains := map[payword.ChainID]bool{}
+	addClose := func(chain payword.ChainID, earliest time.Duration) {
+		if max(earliest, r.backupTimes[chain.PayeeShard]) < r.endTimes[chain.PayerShard] {
+			chains[chain] = true
+		}
+	}
+	(&checker{History: &r.history}).visitRedemptions(func(_ *Operation, attempt *Attempt, redemption *payword.Redemption, _ protocol.Code) {
+		if redemption.Final {
+			addClose(redemption.Terms.Chain, attempt.Call)
+		}
+	})
+	for _, o := range operations {
+		for _, commitment := range o.listCommitments() {
+			addClose(commitment.Terms.Chain, r.history.findExpiryTime(o))
+		}
+	}
+	return chains
+}
+
 // repeatRedemptions repeats all valid redemptions, the latest first, since chains
 // expire meanwhile. It returns the least and the most tokens that each account has earned.
 func (r *restoreRun) repeatRedemptions(operations []*Operation) (limits [accountCount + 1]struct{ low, high int64 }) {
@@ -100,13 +138,13 @@ func (r *restoreRun) repeatRedemptions(operations []*Operation) (limits [account
 		marks[redemption.Terms.Chain] = max(mark, redemption.Index)
 		return max(mark, redemption.Index) - mark
 	}
-	archivedChains := map[payword.ChainID]bool{}
+	archivedChains, closedChains := map[payword.ChainID]bool{}, r.findChainsWithLostClose(operations)
 	(&checker{History: &r.history}).visitRedemptions(func(o *Operation, attempt *Attempt, redemption *payword.Redemption, code protocol.Code) {
 		limits[o.Account].high += int64(raiseMark(revealed, redemption))
 		if code == protocol.CodeOK && attempt.Return < r.backupTimes[o.Redeem.Shard] {
 			limits[o.Account].low += int64(raiseMark(credited, redemption))
 		}
-		if chain := redemption.Terms.Chain; attempt.Call < r.backupTimes[chain.PayerShard] {
+		if chain := redemption.Terms.Chain; attempt.Call < r.backupTimes[chain.PayerShard] && !closedChains[chain] {
 			archivedChains[chain] = true
 		}
 	})
