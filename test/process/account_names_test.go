@@ -40,7 +40,8 @@ func TestNamesThatAPathCouldRewriteWorkOnEveryRoute(t *testing.T) {
 			for _, suffix := range []string{"", "/escrow", "/statement"} {
 				path := admin.PathAccounts + text + suffix + "?format=" + format
 				connection.sendRequest(http.MethodGet, path, "", "")
-				response := testutil.Must(http.ReadResponse(reader, nil))
+				response, err := http.ReadResponse(reader, nil)
+				testutil.RequireNoError(t, err)
 				var body struct {
 					Balance      protocol.Balance
 					Cash         int64

@@ -191,6 +191,8 @@ func checkText(text string) error {
 	case strings.ContainsFunc(text, func(character rune) bool { return unicode.IsControl(character) && !unicode.IsSpace(character) }):
 		// The padding of a fixed-width export would otherwise make it another account or reference.
 		return fmt.Errorf("%q has a control character; remove it", text)
+	case strings.ContainsFunc(text, isInvisibleVariant) && !formattedNumber.MatchString(text):
+		return fmt.Errorf("%+q has a special space or an invisible character, as text copied from a web page does; type it again", text)
 	case strings.Contains(text, "+") && roundedNumber.MatchString(text):
 		return fmt.Errorf("%q was rounded by a spreadsheet; format the column as text", text)
 	case (text[0] == '#' || text[0] == 'E') && errorValue.MatchString(text):
@@ -199,6 +201,12 @@ func checkText(text string) error {
 		return fmt.Errorf("%q is a spreadsheet formula; save its value instead", text)
 	}
 	return nil
+}
+
+// isInvisibleVariant reports whether character looks like an ordinary space or like nothing. It would
+// make a name that looks the same another account or reference. Joiners are part of some scripts.
+func isInvisibleVariant(character rune) bool {
+	return character > unicode.MaxASCII && strings.ContainsRune("\u00a0\u00ad\u2007\u2009\u200b\u202f\u2060\ufeff", character)
 }
 
 func parseDisputable(text string, allDisputable bool) (bool, error) {
