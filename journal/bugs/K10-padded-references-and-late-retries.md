@@ -27,3 +27,6 @@ looked up by guessing its text, and a number has unboundedly many spellings, so 
 **Tests.** `TestPaddedReferenceOfTheOldestReleaseConflictsWithItsNumber` and `TestRecentWritesAreKeptForTheRetention`.
 
 `TestSignedReferenceOfTheOldestReleaseIsAmongTheCheckedForms` lists the forms. `TestScientificReferenceOfTheOldestReleaseIsAmongTheCheckedForms` shows what remains, and is expected to fail.
+
+**A limit since 0.6.0.** Importing the files of 0.2.0 once more claims their canonical forms, which ends the first part. [The manual](../../docs/finance.md#limits) has that step and both bounds.
+`TestRepeatedImportOfTheOldestReleaseProtectsEverySpelling` and `TestRareSpellingIsFoundOnlyThroughItsCanonicalForm` replace the expected failure.

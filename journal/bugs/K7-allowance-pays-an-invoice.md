@@ -21,3 +21,6 @@ uploaders are promised, and the gift that an uploader has earned must not be tak
 Billing already chooses the amount of each row, so it can offer only the part of an invoice that earnings may pay. The fees make each round a loss, and `chunkpay rings` reports such groups.
 
 `TestAllowanceThatReturnsThroughASecondAccountPaysNoInvoice` shows what remains, and is expected to fail.
+
+**A limit since 0.6.0.** [The manual](../../docs/finance.md#limits) states the bound, which is the allowance less the fee of each payment.
+`TestAllowanceThatIsPassedBetweenAccountsPaysInvoicesLessTheFeeOfEachPass` asserts it, in place of the expected failure.
