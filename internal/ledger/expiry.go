@@ -95,6 +95,7 @@ func (s *Shard) unlinkLot(row *accountRow, number uint32) {
 	}
 	if funds.firstLot == 0 {
 		row.value.flags &^= flagHasLots
+		s.storeAnchors(funds.accountIndex, nil)
 	}
 }
 

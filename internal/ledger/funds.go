@@ -246,13 +246,10 @@ func (s *Shard) reduceExpiringLots(funds *funds, amount int64, includesDue bool)
 
 // insertLot stores added under reference, and returns its number.
 func (s *Shard) insertLot(reference Reference, added lot) uint32 {
-	link := &s.ensureFunds(added.accountIndex).firstLot
-	for *link != 0 {
-		next := &s.lots.editRow(&s.versions, *link-1).value
-		if added.expiresAt != 0 && (next.expiresAt == 0 || next.expiresAt > added.expiresAt) {
-			break
-		}
-		link = &next.next
+	funds := s.ensureFunds(added.accountIndex)
+	link := &funds.firstLot
+	if precedingNumber := s.findPrecedingLot(funds, added.expiresAt); precedingNumber != 0 {
+		link = &s.lots.editRow(&s.versions, precedingNumber-1).value.next
 	}
 	added.next = *link
 	*link = s.storeLot(reference, added)
@@ -365,5 +362,6 @@ func (s *Shard) unlinkLots(account *account, funds *funds, includes func(*lot) b
 	}
 	if funds.firstLot == 0 {
 		account.flags &^= flagHasLots
+		s.storeAnchors(funds.accountIndex, nil)
 	}
 }

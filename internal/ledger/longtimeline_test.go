@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"fmt"
 	"runtime"
 	"testing"
 	"time"
@@ -95,11 +94,9 @@ func TestCostOfAnExpiringDepositIsIndependentOfTheAccountsGifts(t *testing.T) {
 		defer encodeSnapshot(t, snapshot)
 		return measureAllocatedBytes(func() { account.depositGifts(1, 10) })
 	}
-	var violation error
 	if size, baseline := measureDeposit(a), measureDeposit(newOracleAccount(a.fixture, 0)); size > baseline+200_000 {
-		violation = fmt.Errorf("a deposit allocated %d bytes after 8000 gifts, and %d for a new account", size, baseline)
+		t.Errorf("a deposit allocated %d bytes after 8000 gifts, and %d for a new account", size, baseline)
 	}
-	testutil.ExpectBug(t, "K253", violation)
 }
 
 // Of the 48 in the chain, the first lowering leaves 18 uncounted, and the second top-up counts 30, of which the last lowering counts 10.

@@ -116,9 +116,10 @@ type state struct {
 	deposits      referenceTable[depositRecord]
 	claims        referenceTable[referenceClaim]
 	spillState
-	funds    keyedTable[funds]
-	lots     keyedTable[lot]
-	expiries expiryQueue
+	funds         keyedTable[funds]
+	lots          keyedTable[lot]
+	expiries      expiryQueue
+	expiryAnchors expiryAnchors
 	// correctionLists, corrections, writes and restores are empty before op.Version3. restores is replaced, never modified.
 	correctionLists keyedTable[correctionList]
 	corrections     table[correction]

@@ -14,3 +14,7 @@ The search stays. Starting it at the account's last deposit would only help if t
 
 **Tests.** `TestExpiriesBeyondTheLimitOfATimelineLeaveItsChainFunded` checks the amounts of such an operation. `TestManyExpiriesOfAnAccountReplayItsTimelineOnce` bounds its allocations at 8 KB for each gift, and a replay for each
 expiry needs 164 KB. `TestCostOfAnExpiringDepositIsIndependentOfTheAccountsGifts` shows the linear search, and is expected to fail.
+
+**Ended in 0.6.0.** A search leaves an anchor at every 32nd lot that it passes, and later searches start from the nearest one. The anchors are derived data, so no format or version changes.
+In three alternating runs of `BenchmarkExpiringDepositsOfOneAccount` on a busy host, 10,000 deposits with dates in random order took 269, 347 and 337 ms before, and 43, 67 and 75 ms after.
+The test above now asserts the cost, and `TestAnchorsChangeNoState` compares a replica without anchors. While a correction or an expiry waits for an open chain, a deposit still replays the timeline, which copies the account's expiring deposits.
