@@ -3,8 +3,6 @@ package simulation
 import (
 	"flag"
 	"fmt"
-	"os/exec"
-	"regexp"
 	"testing"
 
 	"github.com/novellastream/chunkpay/test/planted"
@@ -42,15 +40,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	}
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
-			overlay := planted.WriteOverlay(t, planted.Bug{Name: bug.name, File: bug.file, Original: bug.original, Replacement: bug.replacement})
-			command := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay,
-				"-run", "TestSeeds", ".", "-failures", "1", "-seeds", fmt.Sprint(*plantedSeedCount))
-			output, _ := command.CombinedOutput() // the output says why it failed
-			failure := regexp.MustCompile(`seed \d+ at .*`).Find(output)
-			if failure == nil {
-				t.Fatalf("%d seeds did not catch the bug:\n%s", *plantedSeedCount, output)
-			}
-			t.Logf("%s", failure)
+			planted.RequireCaught(t, planted.Bug{Name: bug.name, File: bug.file, Original: bug.original, Replacement: bug.replacement},
+				`seed \d+ at .*`, "-run", "TestSeeds", ".", "-failures", "1", "-seeds", fmt.Sprint(*plantedSeedCount))
 		})
 	}
 }

@@ -80,7 +80,7 @@ func Start(t *testing.T, filter Filter) *Cluster {
 	ctx, stopNetwork := context.WithCancel(context.Background())
 	c := &Cluster{
 		Config: settings, t: t, filter: filter, network: &memoryNetwork{ctx: ctx, listeners: map[string]*memoryListener{}},
-		logger: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelError})),
+		logger: slog.New(slog.DiscardHandler),
 	}
 	t.Cleanup(func() {
 		c.stopServices()
@@ -169,16 +169,22 @@ func (c *Cluster) BuildClientConfig(subject string, dialer *Dialer) client.Confi
 	return client.Config{Address: c.Config.Gateways[0].Address, Login: login, Dialer: dialer}
 }
 
-// AdvanceServingTime makes every shard count duration as served, which ends sessions and seals chains. It takes
-// no virtual time, in which a day would cost minutes. Its entries bypass the log, which only a restart would read.
-func (c *Cluster) AdvanceServingTime(duration time.Duration) {
+// ApplyToShard applies the operations that build appends, in no virtual time. It stands for traffic or
+// time that would take minutes to simulate. The entry bypasses the log, which only a restart would read.
+func (c *Cluster) ApplyToShard(shard uint16, build func(*ledger.Batch)) {
 	synctest.Wait()
 	batch := ledger.NewBatch(ShardCount)
-	for ; duration > 0; duration -= ledger.MaxTick {
-		batch.Append(&op.Tick{Elapsed: min(duration, ledger.MaxTick)})
-	}
-	entry := batch.Finish(time.Now(), ledger.DefaultTariff())
-	for _, shard := range c.shards {
-		testutil.RequireNoError(c.t, shard.Apply(0, entry, nil))
+	build(batch)
+	testutil.RequireNoError(c.t, c.shards[shard].Apply(0, batch.Finish(time.Now(), ledger.DefaultTariff()), nil))
+}
+
+// AdvanceServingTime makes every shard count duration as served, which ends sessions and seals chains.
+func (c *Cluster) AdvanceServingTime(duration time.Duration) {
+	for shard := range uint16(ShardCount) {
+		c.ApplyToShard(shard, func(batch *ledger.Batch) {
+			for remaining := duration; remaining > 0; remaining -= ledger.MaxTick {
+				batch.Append(&op.Tick{Elapsed: min(remaining, ledger.MaxTick)})
+			}
+		})
 	}
 }

@@ -18,6 +18,22 @@ type memoryNetwork struct {
 	ctx       context.Context
 	mutex     sync.Mutex
 	listeners map[string]*memoryListener
+	// stalledUntil is the earliest time at which a write arrives.
+	stalledUntil time.Time
+}
+
+// StallServices delays all traffic between the gateways and the broker until duration has passed.
+// A request may then take effect after its gateway has answered that the outcome is unknown.
+func (c *Cluster) StallServices(duration time.Duration) {
+	c.network.mutex.Lock()
+	defer c.network.mutex.Unlock()
+	c.network.stalledUntil = time.Now().Add(duration)
+}
+
+func (n *memoryNetwork) findDelay() time.Duration {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return max(serviceDelay, time.Until(n.stalledUntil))
 }
 
 // Listen implements broker.Network.
@@ -41,8 +57,8 @@ func (n *memoryNetwork) DialContext(ctx context.Context, _, address string) (net
 	}
 	dialed, accepted := net.Pipe()
 	select {
-	case listener.accepted <- newBufferedConn(n.ctx, accepted):
-		return newBufferedConn(n.ctx, dialed), nil
+	case listener.accepted <- n.wrapPipe(accepted):
+		return n.wrapPipe(dialed), nil
 	case <-listener.ctx.Done():
 		return nil, refusal
 	case <-ctx.Done():
@@ -76,18 +92,20 @@ func (l *memoryListener) Addr() net.Addr { return new(net.TCPAddr) }
 // otherwise hold a mutex while it waits, which would stop virtual time.
 type bufferedConn struct {
 	net.Conn
-	output delayQueue
+	network *memoryNetwork
+	output  delayQueue
 	// stopCleanup cancels the close at the end of the network.
 	stopCleanup func() bool
 }
 
-func newBufferedConn(ctx context.Context, pipe net.Conn) *bufferedConn {
-	return &bufferedConn{Conn: pipe, output: delayQueue{ctx: ctx}, stopCleanup: context.AfterFunc(ctx, func() { pipe.Close() })}
+func (n *memoryNetwork) wrapPipe(pipe net.Conn) *bufferedConn {
+	stopCleanup := context.AfterFunc(n.ctx, func() { pipe.Close() })
+	return &bufferedConn{Conn: pipe, network: n, output: delayQueue{ctx: n.ctx}, stopCleanup: stopCleanup}
 }
 
 func (c *bufferedConn) Write(data []byte) (int, error) {
 	data = bytes.Clone(data)
-	c.output.addAction(serviceDelay, func() {
+	c.output.addAction(c.network.findDelay(), func() {
 		_, _ = c.Conn.Write(data) // The next read reports a closed pipe.
 	})
 	return len(data), nil
