@@ -28,14 +28,15 @@ func (f *fixture) earnBeforeRestore() *MemoryStore {
 // The account's earnings say nothing of one chain, since a restore can take back any part of them.
 func TestOutcomeOfTokensAfterARestore(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		change               func(f *fixture)
-		expectedUnknownCount int64
+		change                                  func(f *fixture)
+		expectedLostCount, expectedUnknownCount int64
 	}{
-		"the chain is lost":                 {func(f *fixture) { f.RefuseRedemption = func() Code { return protocol.CodeChainLost } }, 5},
-		"the chain has expired":             {func(f *fixture) { f.Chains[1].Sealed = true }, 5},
-		"the restore has closed the chain":  {func(f *fixture) { f.Chains[1].Closed, f.Chains[1].ClosedByRestore = true, true }, 5},
-		"the final redemption has survived": {func(f *fixture) { f.Chains[1].Closed = true }, 0},
-		"the chain has survived":            {func(*fixture) {}, 0},
+		"a lost chain was not credited":     {func(f *fixture) { f.Chains[1].Lost = true }, 5, 0},
+		"a lost chain was credited in part": {func(f *fixture) { f.Chains[1].Lost, f.Chains[1].RedeemedIndex = true, 2 }, 0, 5},
+		"the chain has expired":             {func(f *fixture) { f.Chains[1].Sealed = true }, 0, 5},
+		"the restore has closed the chain":  {func(f *fixture) { f.Chains[1].Closed, f.Chains[1].ClosedByRestore = true, true }, 0, 5},
+		"the final redemption has survived": {func(f *fixture) { f.Chains[1].Closed = true }, 0, 0},
+		"the chain has survived":            {func(*fixture) {}, 0, 0},
 	} {
 		for _, earnedCount := range []int64{0, 15, 20, 22, 25} {
 			t.Run(fmt.Sprintf("%s/earned=%d", name, earnedCount), func(t *testing.T) {
@@ -47,7 +48,7 @@ func TestOutcomeOfTokensAfterARestore(t *testing.T) {
 					})
 					uploader := f.startClient("uploader", withWallet(wallet))
 					err, stats := uploader.Flush(t.Context()), uploader.Stats()
-					testutil.RequireEqual(t, "TokensLost", stats.TokensLost, 0)
+					testutil.RequireEqual(t, "TokensLost", stats.TokensLost, testCase.expectedLostCount)
 					testutil.RequireEqual(t, "TokensUnknown", stats.TokensUnknown, testCase.expectedUnknownCount)
 					testutil.RequireEqual(t, "ErrEarningsUnknown", errors.Is(err, ErrEarningsUnknown), stats.TokensUnknown > 0)
 					testutil.RequireEqual(t, "UnredeemedTokens", stats.UnredeemedTokens, 0)
@@ -89,4 +90,25 @@ func TestRunningClientReportsOnlyItsUnacknowledgedTokensAfterARestore(t *testing
 			testutil.RequireEqual(t, "CreditEarned", stats.CreditEarned, 20*tokenEarning)
 		})
 	}
+}
+
+// The restore has lost the chain, with the credit of its first 20 tokens.
+func TestRunningClientReportsALossAfterARestore(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		downloader, uploader := f.startClient("downloader"), f.startClient("uploader")
+		pair := f.startPair(downloader, uploader)
+		pair.transferChunks(20)
+		testutil.RequireNoError(t, uploader.Flush(t.Context()))
+		f.Update(func() { f.Chains[0].Lost, f.Chains[0].RedeemedIndex = true, 0 })
+		pair.transferChunks(5)
+		requireError(t, uploader.Flush(t.Context()), ErrEarningsLost)
+		stats := uploader.Stats()
+		if stats.TokensLost != 25 || stats.TokensUnknown != 0 || stats.CreditEarned != 0 || stats.UnredeemedTokens != 0 {
+			t.Errorf("Stats() = %+v, expected 25 lost tokens and no earnings", stats)
+		}
+		// The payer's shard may have charged them.
+		pair.payer.Abandon()
+		testutil.RequireNoError(t, downloader.Flush(t.Context()))
+		testutil.RequireEqual(t, "TokensPaid", downloader.Stats().TokensPaid, 25)
+	})
 }

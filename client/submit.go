@@ -109,7 +109,7 @@ func (r *redeemer) completeSubmission(sent *submission, result *protocol.RedeemR
 	event.Dropped = !event.Acknowledged
 	var loss *Error
 	if isRefused {
-		loss = r.dropRefusedTokens(claim, result.Code, creditedIndex.IsKnown)
+		loss = r.dropRefusedTokens(claim, result.Code, creditedIndex)
 	}
 	r.reportRedemption(event, loss)
 	claim.refusalCount = 0

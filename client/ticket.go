@@ -104,7 +104,7 @@ func (r *ticketRenewer) startDueRenewal(now time.Time) {
 	}
 	r.isRequested = true
 	issued := new(Ticket)
-	r.env.requests.startRequest(now, &protocol.IssueTicket{Key: r.env.config.PeerKey, Batched: true}, &issued.TicketIssued, func(timing Timing, refusal *Error) {
+	r.env.requests.startRequest(now, &protocol.IssueTicket{Key: r.env.config.PeerKey}, &issued.TicketIssued, func(timing Timing, refusal *Error) {
 		r.isRequested, issued.receivedAt = false, timing.DoneAt
 		if refusal != nil {
 			r.refusalCount, r.lastRefusal = r.refusalCount+1, refusal

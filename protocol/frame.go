@@ -18,6 +18,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
@@ -156,4 +157,13 @@ func ClassifyDecodeError(messageType Type, err error) *Error {
 		code = CodeTooLarge
 	}
 	return Errorf(code, "message of type %d: %v", messageType, err)
+}
+
+// transcodeFormatByte encodes the byte 1, with which a request asks for the current format of its reply.
+func transcodeFormatByte(c *codec.Codec) {
+	format := uint8(1)
+	c.Uint8(&format)
+	if format != 1 {
+		c.Fail(fmt.Errorf("%w: format byte is %d, expected 1", codec.ErrInvalid, format))
+	}
 }

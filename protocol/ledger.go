@@ -163,6 +163,7 @@ type RedeemResult struct {
 	CreditedCount uint16 `json:"credited_count"`
 	// CreditedIndex is the number of the chain's tokens that are credited, whoever has submitted them. It is
 	// known with CodeOK, and with CodeAlreadyFinal for ClosedIndexRetention after the chain was closed.
+	// With CodeChainLost, it is known if it is 0.
 	CreditedIndex OptionalIndex `json:"credited_index,omitzero"`
 	// WasFinalized states, with CodeAlreadyFinal, that a final redemption has closed the chain, and not a
 	// restore. It lasts until the seal, so a payee that sent one long ago learns that it was applied.

@@ -14,13 +14,7 @@ type GetEntitlement struct{}
 func (*GetEntitlement) Type() Type { return TypeGetEntitlement }
 
 // Transcode implements Message.
-func (*GetEntitlement) Transcode(c *codec.Codec) {
-	flags := uint8(1)
-	c.Uint8(&flags)
-	if flags != 1 {
-		c.Fail(fmt.Errorf("%w: flags are %d, expected 1", codec.ErrInvalid, flags))
-	}
-}
+func (*GetEntitlement) Transcode(c *codec.Codec) { transcodeFormatByte(c) }
 
 // transcodeBillPeriod encodes the last field of a Purchase, which is absent if it is 0. The ledger
 // recognizes a repeat by this encoding, and a stored wallet may hold a purchase without a period.

@@ -5,10 +5,9 @@ import (
 	"strings"
 )
 
-// A viewer may send its first frame in the WebSocket upgrade request, which saves a
-// round trip. It offers two subprotocols, Subprotocol and the encoded frame, and the
-// gateway selects Subprotocol. A browser can set no other header, and a URL would
-// put the login token in the logs of every proxy.
+// A viewer may offer Subprotocol in its WebSocket upgrade request, and the gateway then selects it. That header
+// is the only one that a browser can set, so a second subprotocol can encode a frame. A gateway refuses such
+// a request, because a proxy may log the header, and the first frame holds the login token.
 const (
 	Subprotocol = "chunkpay.1"
 	// MaxUpgradeFrameSize is the limit on such a frame, in bytes. Its encoding fits the

@@ -91,21 +91,16 @@ func (t *Ticket) Verify(keys []TicketKey, now time.Time) error {
 type TicketKey [ed25519.PublicKeySize]byte
 
 // IssueTicket asks for a Ticket for the title of the connection's last accepted
-// Announce. The ticket is premium if that announcement was.
-type IssueTicket struct {
-	Key PeerKey
-	// Batched lets the ticket share its signature with those of other viewers. It is encoded only if set.
-	Batched bool
-}
+// Announce. The ticket is premium if that announcement was, and may share its signature with others.
+type IssueTicket struct{ Key PeerKey }
 
 // Type implements Message.
 func (*IssueTicket) Type() Type { return TypeIssueTicket }
 
 // Transcode implements Message.
 func (m *IssueTicket) Transcode(c *codec.Codec) {
-	if c.Array(m.Key[:]); c.HasSuffix(m.Batched) {
-		c.Bool(&m.Batched)
-	}
+	c.Array(m.Key[:])
+	transcodeFormatByte(c)
 }
 
 // TicketIssued answers IssueTicket.

@@ -32,7 +32,7 @@ func TestFramesMayFollowTheUpgradeRequestInAnyRecords(t *testing.T) {
 	})
 }
 
-func TestUpgradeRequestMayCarryTheFirstFrame(t *testing.T) {
+func TestUpgradeRequestWithAFrameIsRefused(t *testing.T) {
 	runServerTest(t, func(t *testing.T, f *serverFixture) {
 		sendRequest := func(recordSize int, subprotocols ...string) *gatewaytest.RawClient {
 			c := f.DialRawClient()
@@ -40,18 +40,13 @@ func TestUpgradeRequestMayCarryTheFirstFrame(t *testing.T) {
 			c.SendSegment(c.EncryptRecords(slices.Collect(slices.Chunk([]byte(request), recordSize))...))
 			return c
 		}
-		frame := gatewaytest.BuildFrame(gatewaytest.NewHello(f.IssueToken("alice", time.Hour)), gatewaytest.NewAnnounce("finale"), &protocol.IssueTicket{}, &protocol.FindPeers{})
+		frame := gatewaytest.BuildFrame(gatewaytest.NewHello(f.IssueToken("alice", time.Hour)))
 		// A request in several records goes through net/http.
 		for _, recordSize := range []int{16 << 10, 100} {
-			c := sendRequest(recordSize, protocol.EncodeUpgradeFrame(frame)...)
-			testutil.RequireEqual(t, "subprotocol", c.ExpectStatus(http.StatusSwitchingProtocols).Get("Sec-WebSocket-Protocol"), protocol.Subprotocol)
-			c.ExpectTypes(protocol.TypeWelcome, protocol.TypeTicketIssued, protocol.TypePeers)
-
-			c = sendRequest(recordSize, protocol.EncodeUpgradeFrame(gatewaytest.BuildFrame(gatewaytest.NewHello("forged")))...)
-			c.ExpectStatus(http.StatusSwitchingProtocols)
-			c.ExpectTypes(protocol.TypeError)
+			header := sendRequest(recordSize, "other", protocol.Subprotocol).ExpectStatus(http.StatusSwitchingProtocols)
+			testutil.RequireEqual(t, "subprotocol", header.Get("Sec-WebSocket-Protocol"), protocol.Subprotocol)
+			sendRequest(recordSize, protocol.EncodeUpgradeFrame(frame)...).ExpectStatus(http.StatusBadRequest)
 			sendRequest(recordSize, protocol.Subprotocol, "frame.!").ExpectStatus(http.StatusBadRequest)
-			sendRequest(recordSize, protocol.EncodeUpgradeFrame(make([]byte, protocol.MaxUpgradeFrameSize+3))...).ExpectStatus(http.StatusRequestEntityTooLarge)
 		}
 	})
 }

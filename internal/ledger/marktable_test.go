@@ -86,11 +86,12 @@ func BenchmarkClosedIndexes(b *testing.B) {
 func TestOnlyAChainThatSurvivesARestoreIsStatedAsFinalized(t *testing.T) {
 	d := newFundedDevice(t, payword.Cash, 1e9)
 	d.upgradeShards()
-	settled, survivor := d.openChain(payee, 100), d.openChain(payee, 100)
+	settled, uncredited, survivor := d.openChain(payee, 100), d.openChain(payee, 100), d.openChain(payee, 100)
 	d.redeemChain(settled, 3, false)
-	// The payee's shard loses the final redemption, which the payer's has settled.
+	// The payee's shard loses two final redemptions, which the payer's has settled.
 	earlier := encodeSnapshot(t, d.shards[1].Snapshot())
 	d.redeemChain(settled, 5, true)
+	d.redeemChain(uncredited, 5, true)
 	d.drainOutboxes()
 	restoreShard(t, d.shards[1], earlier)
 	for id, shard := range d.shards {
@@ -99,6 +100,8 @@ func TestOnlyAChainThatSurvivesARestoreIsStatedAsFinalized(t *testing.T) {
 	}
 	AlignShards(d.shards)
 	expectEqual(t, "chain that the restore has closed", d.applyRedemption(settled, 5, true), Credit{Code: protocol.CodeAlreadyFinal})
+	expectEqual(t, "chain without credit", d.applyRedemption(uncredited, 5, true),
+		Credit{Code: protocol.CodeChainLost, Index: protocol.NewKnownIndex(0)})
 	d.redeemChain(survivor, 4, true)
 	expectEqual(t, "repeat on the survivor", d.applyRedemption(survivor, 4, true),
 		Credit{Code: protocol.CodeAlreadyFinal, Index: protocol.NewKnownIndex(4), WasFinalized: true})

@@ -136,7 +136,11 @@ func (s *simulation) stepRedeem() {
 	payeeShard := s.shards[terms.Chain.PayeeShard]
 	switch {
 	case chain.isLost:
-		expectEqual(s.t, "credit of a lost chain", credit, Credit{Code: protocol.CodeChainLost})
+		expected := Credit{Code: protocol.CodeChainLost}
+		if credit.Index.IsKnown {
+			expected.Index = protocol.NewKnownIndex(chain.mark)
+		}
+		expectEqual(s.t, "credit of a lost chain", credit, expected)
 	case credit == Credit{Code: protocol.CodeExpired}:
 		if age := payeeShard.servingTime - chain.openedAt; age < chain.window {
 			s.t.Fatalf("chain %v expired after only %v", terms.Chain, age)

@@ -37,7 +37,7 @@ func (s *Shard) redeemClaim(payeeIndex uint32, payee *accountRow, claim *op.Clai
 	}
 	counterpart := &s.counterparts[claim.PayerShard]
 	if s.isChainDisowned(claim.PayerShard, claim.Generation, claim.Sequence) {
-		return Credit{Code: protocol.CodeChainLost}
+		return counterpart.refuseLostChain(claim)
 	}
 	received := counterpart.ensureReceived(claim.Generation)
 	if claim.Sequence < received.sealed {
@@ -45,7 +45,7 @@ func (s *Shard) redeemClaim(payeeIndex uint32, payee *accountRow, claim *op.Clai
 	}
 	// A closed chain keeps its usual answer.
 	if s.survivors.excludesChain(claim.PayerShard, claim.Generation, claim.Sequence) && received.marks.readChain(claim.Sequence) != closedMark {
-		return Credit{Code: protocol.CodeChainLost}
+		return counterpart.refuseLostChain(claim)
 	}
 	mark, block := received.marks.editChain(&s.versions, claim.Sequence)
 	if mark == nil {
@@ -90,6 +90,26 @@ func (s *Shard) redeemClaim(payeeIndex uint32, payee *accountRow, claim *op.Clai
 	return Credit{TokenCount: tokenCount, Index: protocol.NewKnownIndex(index)}
 }
 
+// refuseLostChain states only the index 0, because a higher mark may be that of another chain with the same ID.
+func (p *counterpart) refuseLostChain(claim *op.Claim) Credit {
+	if p.readMark(claim.Generation, claim.Sequence) == 0 {
+		return Credit{Code: protocol.CodeChainLost, Index: protocol.NewKnownIndex(0)}
+	}
+	return Credit{Code: protocol.CodeChainLost}
+}
+
+// readMark returns the high-water mark of a chain from the counterpart, or closedMark if it is closed or sealed.
+func (p *counterpart) readMark(generation uint16, sequence uint64) uint16 {
+	index := slices.IndexFunc(p.received, func(received receivedChains) bool { return received.generation == generation })
+	switch {
+	case index < 0:
+		return 0
+	case sequence < p.received[index].sealed:
+		return closedMark
+	}
+	return p.received[index].marks.readChain(sequence)
+}
+
 // refuseClosedChain answers a claim on a chain of received that is closed but not sealed.
 func (s *Shard) refuseClosedChain(received *receivedChains, claim *op.Claim) Credit {
 	index := received.marks.readClosedIndex(claim.Sequence)
@@ -116,14 +136,7 @@ func (s *Shard) WouldAdvance(redemption *payword.Redemption) bool {
 	if chain.PayerShard >= s.shardCount || s.counterparts[chain.PayerShard].isLost(chain.Generation, chain.Sequence) {
 		return false
 	}
-	var mark uint16
-	for _, received := range s.counterparts[chain.PayerShard].received {
-		if received.generation == chain.Generation {
-			if mark = received.marks.readChain(chain.Sequence); chain.Sequence < received.sealed {
-				return false
-			}
-		}
-	}
+	mark := s.counterparts[chain.PayerShard].readMark(chain.Generation, chain.Sequence)
 	isOpen := mark != closedMark && !s.survivors.excludesChain(chain.PayerShard, chain.Generation, chain.Sequence)
 	return isOpen && (redemption.Final || redemption.Index > mark)
 }

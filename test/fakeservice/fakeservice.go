@@ -77,6 +77,8 @@ type Chain struct {
 	Closed        bool
 	// Sealed is set by a test, to end the redemption window.
 	Sealed bool
+	// Lost is set by a test, for a chain that has not survived a restore.
+	Lost bool
 	// ClosedByRestore is set by a test, together with Closed.
 	ClosedByRestore bool
 }
@@ -383,6 +385,11 @@ func (s *Service) applyRedemption(redemption *payword.Redemption, fromPayee bool
 	chain := s.Chains[terms.Chain.Sequence]
 	if chain.Sealed {
 		return protocol.RedeemResult{Code: protocol.CodeExpired}
+	}
+	if chain.Lost && chain.RedeemedIndex == 0 {
+		return protocol.RedeemResult{Code: protocol.CodeChainLost, CreditedIndex: protocol.NewKnownIndex(0)}
+	} else if chain.Lost {
+		return protocol.RedeemResult{Code: protocol.CodeChainLost}
 	}
 	if s.RefuseRedemption != nil {
 		if code := s.RefuseRedemption(); code != protocol.CodeOK {

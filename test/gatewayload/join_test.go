@@ -3,17 +3,15 @@ package gatewayload_test
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/url"
 	"os"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/gobwas/ws"
+	"github.com/gobwas/ws/wsutil"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/protocol"
@@ -25,33 +23,30 @@ const (
 	joinDuration   = 20 * time.Second
 )
 
-// joinInOneRequest makes a full handshake, and returns once the upgrade request has its replies.
-func (g *target) joinInOneRequest(ctx context.Context) error {
-	var frame []byte
-	for _, message := range []protocol.Message{
+// joinSwarm makes a full handshake, and returns once its first frame has replies.
+func (g *target) joinSwarm(ctx context.Context) error {
+	frame := encodeFrame(
 		&protocol.Hello{Version: protocol.Version, LoginToken: g.issueToken(fmt.Sprint("viewer-", rand.Uint64()))},
 		&protocol.Announce{Title: "finale", HeldAhead: 100, SpareKbps: 5000, Transports: 1}, &protocol.IssueTicket{}, &protocol.FindPeers{Count: 12},
-	} {
-		frame = protocol.AppendMessage(frame, 1, message)
-	}
+	)
 	socket, err := g.dial(ctx, 1, 60_000)
 	if err != nil {
 		return err
 	}
 	settings := g.tls.Clone()
 	settings.ClientSessionCache, settings.DynamicRecordSizingDisabled = tls.NewLRUClientSessionCache(1), true
-	buffered, _, err := ws.Dialer{Protocols: protocol.EncodeUpgradeFrame(frame)}.Upgrade(tls.Client(socket, settings),
-		&url.URL{Scheme: "wss", Host: g.address, Path: protocol.ConnectPath})
-	if err != nil || buffered == nil {
-		return errors.Join(err, errors.New("the response to the upgrade carries no frame"))
-	}
-	if _, err := ws.ReadHeader(buffered); err != nil {
+	connection := tls.Client(socket, settings)
+	if err := g.upgrade(connection); err != nil {
 		return err
 	}
-	if kind, err := buffered.ReadByte(); protocol.Type(kind) != protocol.TypeWelcome {
-		return errors.Join(err, fmt.Errorf("first reply has type %d, expected a Welcome", kind))
+	if _, err := connection.Write(frame); err != nil {
+		return err
 	}
-	return nil
+	replies, err := wsutil.ReadServerBinary(connection)
+	if err == nil && protocol.RawMessage(replies).Type() != protocol.TypeWelcome {
+		return fmt.Errorf("first reply has type %d, expected a Welcome", protocol.RawMessage(replies).Type())
+	}
+	return err
 }
 
 // BenchmarkJoin measures the CPU time of a join, with the cold caches of a real rate. It
@@ -68,7 +63,7 @@ func BenchmarkJoin(b *testing.B) {
 			var joiners sync.WaitGroup
 			before := testutil.Must(g.process.Times())
 			for start := time.Now(); time.Since(start) < joinDuration; time.Sleep(time.Duration(rand.ExpFloat64() * float64(time.Second) / joinsPerSecond)) {
-				joiners.Go(func() { joins.record(func() error { return g.joinInOneRequest(b.Context()) }) })
+				joiners.Go(func() { joins.record(func() error { return g.joinSwarm(b.Context()) }) })
 			}
 			joiners.Wait()
 			after := testutil.Must(g.process.Times())

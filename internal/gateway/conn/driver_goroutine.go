@@ -38,11 +38,11 @@ func (d *goroutineDriver) wrapBrokerSocket(socket net.Conn) net.Conn { return so
 
 func (d *goroutineDriver) scheduleFlush() { d.hub.FlushOutput() }
 
-func (d *goroutineDriver) attach(connection *tlsrecord.Conn, start hub.Upgrade) {
+func (d *goroutineDriver) attach(connection *tlsrecord.Conn, input []byte) {
 	c := &goroutineStream{hub: d.hub, connection: connection}
 	d.hub.Update(func() {
 		c.webSocket.Attach(d.hub, &d.scratch, c, findSocket(connection).isFromProxy)
-		c.webSocket.ReceiveUpgrade(start)
+		c.webSocket.ReceiveBytes(input)
 		if !c.webSocket.IsClosed() {
 			d.goroutines.Go(c.readInput)
 		}

@@ -104,7 +104,7 @@ func (d *loopDriver) scheduleFlush() {
 	}
 }
 
-func (d *loopDriver) attach(connection *tlsrecord.Conn, start hub.Upgrade) {
+func (d *loopDriver) attach(connection *tlsrecord.Conn, input []byte) {
 	socket := findSocket(connection)
 	s := &loopStream{driver: d, listener: socket.listener, anonymousSocket: socket}
 	var err error
@@ -139,7 +139,7 @@ func (d *loopDriver) attach(connection *tlsrecord.Conn, start hub.Upgrade) {
 			!s.webSocket.IsClosed() && d.poller.watchSocket(operation, s.fd, streamEvents) != nil {
 			removeViewer()
 		}
-		s.webSocket.ReceiveUpgrade(start)
+		s.webSocket.ReceiveBytes(input)
 		s.webSocket.ReceiveBytes(data)
 		s.receiveRecords(records)
 	})

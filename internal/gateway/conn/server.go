@@ -32,8 +32,8 @@ type driver interface {
 	// start begins to serve. brokers receives the requests that the hub submits. While
 	// expectsJoiners returns false, the driver may read only for a pacing.SlowLane.
 	start(brokers *router.Router, expectsJoiners func() bool)
-	// attach takes over a connection whose upgrade has been accepted.
-	attach(connection *tlsrecord.Conn, start hub.Upgrade)
+	// attach takes over a connection whose upgrade has been accepted. input has been read after the request.
+	attach(connection *tlsrecord.Conn, input []byte)
 	// wrapListener returns the source of the viewers' sockets. Closing it closes listener.
 	wrapListener(listener *net.TCPListener) (net.Listener, error)
 	// wrapBrokerSocket implements [mtls.Network.WrapSocket].

@@ -9,7 +9,6 @@ import (
 
 	"github.com/gobwas/ws"
 
-	"github.com/novellastream/chunkpay/internal/gateway/hub"
 	"github.com/novellastream/chunkpay/internal/gateway/tlsrecord"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -21,17 +20,16 @@ var (
 
 const subprotocolHeader = "Sec-WebSocket-Protocol"
 
-// readSubprotocols sets start.Frame from the values of subprotocolHeader, and reports
-// whether they offer protocol.Subprotocol.
-func readSubprotocols(start *hub.Upgrade, values []string) (selected bool, refusal *protocol.Error) {
+// readSubprotocols reports whether the values of subprotocolHeader offer protocol.Subprotocol.
+func readSubprotocols(values []string) (selected bool, refusal *protocol.Error) {
 	for name := range strings.SplitSeq(strings.Join(values, ","), ",") {
-		if name = strings.TrimSpace(name); name == protocol.Subprotocol {
-			selected = true
-		} else if start.Frame == nil && refusal == nil {
-			start.Frame, refusal = protocol.DecodeUpgradeFrame(name)
+		name = strings.TrimSpace(name)
+		if frame, refusal := protocol.DecodeUpgradeFrame(name); frame != nil || refusal != nil {
+			return false, protocol.Errorf(protocol.CodeUnsupportedVersion, "the upgrade request has a frame, which must follow the upgrade")
 		}
+		selected = selected || name == protocol.Subprotocol
 	}
-	return selected, refusal
+	return selected, nil
 }
 
 // serveConnection performs the TLS handshake, and passes the connection on.
@@ -62,10 +60,8 @@ func (s *Server) serveFirstRequest(connection *tlsrecord.Conn) {
 		return
 	}
 	header := input[:min(bytes.Index(input, endOfHeader)+len(endOfHeader), len(input))]
-	start, accepted := acceptUpgrade(header)
-	if !accepted || len(start.Frame) == 0 {
-		findSocket(connection).stopPolling()
-	}
+	response, accepted := acceptUpgrade(header)
+	findSocket(connection).stopPolling()
 	if !accepted {
 		s.listener.recordHTTPRequest(findSocket(connection), header)
 		s.httpListener.passConnection(connection)
@@ -73,20 +69,17 @@ func (s *Server) serveFirstRequest(connection *tlsrecord.Conn) {
 	}
 	// This cannot fail for bytes that Peek has returned. A frame that follows them stays in connection.
 	_, _ = connection.Read(header)
-	if len(start.Frame) == 0 {
-		if _, err := connection.Write(start.Response); err != nil {
-			connection.Conn.Close()
-			return
-		}
-		start.Response = nil
+	if _, err := connection.Write(response); err != nil {
+		connection.Conn.Close()
+		return
 	}
-	s.attachConnection(connection, start)
+	s.attachConnection(connection, nil)
 }
 
-// acceptUpgrade reports whether header is a complete and valid upgrade request.
-func acceptUpgrade(header []byte) (start hub.Upgrade, accepted bool) {
+// acceptUpgrade returns the response to header, if that is a complete and valid upgrade request.
+func acceptUpgrade(header []byte) ([]byte, bool) {
 	if !bytes.HasPrefix(header, upgradeRequestLine) {
-		return start, false
+		return nil, false
 	}
 	var response bytes.Buffer
 	var subprotocols []string
@@ -96,7 +89,7 @@ func acceptUpgrade(header []byte) (start hub.Upgrade, accepted bool) {
 			return "", true
 		},
 		OnBeforeUpgrade: func() (ws.HandshakeHeader, error) {
-			switch selected, refusal := readSubprotocols(&start, subprotocols); {
+			switch selected, refusal := readSubprotocols(subprotocols); {
 			case refusal != nil:
 				return nil, refusal
 			case selected:
@@ -108,8 +101,7 @@ func acceptUpgrade(header []byte) (start hub.Upgrade, accepted bool) {
 		io.Reader
 		io.Writer
 	}{bytes.NewReader(header), &response})
-	start.Response = response.Bytes()
-	return start, err == nil
+	return response.Bytes(), err == nil
 }
 
 // ServeConnect upgrades a connection that net/http has taken, because its request
@@ -118,8 +110,7 @@ func (s *Server) ServeConnect(writer http.ResponseWriter, request *http.Request)
 	if request.Header.Get("Upgrade") == "" {
 		return protocol.Errorf(protocol.CodeMalformed, "%s needs a WebSocket upgrade", protocol.ConnectPath)
 	}
-	var start hub.Upgrade
-	_, refusal := readSubprotocols(&start, request.Header.Values(subprotocolHeader))
+	_, refusal := readSubprotocols(request.Header.Values(subprotocolHeader))
 	if refusal == nil {
 		refusal = s.chargeUpgrade(request)
 	}
@@ -135,8 +126,8 @@ func (s *Server) ServeConnect(writer http.ResponseWriter, request *http.Request)
 	}
 	if err == nil {
 		// Peek cannot fail for bytes that are buffered.
-		start.Input, _ = buffers.Peek(buffers.Reader.Buffered())
-		s.attachConnection(connection.(*tlsrecord.Conn), start)
+		input, _ := buffers.Peek(buffers.Reader.Buffered())
+		s.attachConnection(connection.(*tlsrecord.Conn), input)
 	} else if connection != nil {
 		// Upgrade has already answered.
 		connection.Close()
@@ -144,26 +135,25 @@ func (s *Server) ServeConnect(writer http.ResponseWriter, request *http.Request)
 	return nil
 }
 
-// attachConnection passes an upgraded connection to the I/O layer. It waits for the first
-// input itself, so that the Hello does not wait for a tick.
-func (s *Server) attachConnection(connection *tlsrecord.Conn, start hub.Upgrade) {
+// attachConnection passes an upgraded connection to the I/O layer. input has been read after the
+// request. Without any, it waits for the first itself, so that the Hello does not wait for a tick.
+func (s *Server) attachConnection(connection *tlsrecord.Conn, input []byte) {
 	if connection.DidResume() {
 		s.metrics.ResumedHandshakes.Inc()
 	} else if !connection.IsPlaintext() {
 		s.metrics.FullHandshakes.Inc()
 	}
 	var err error
-	if len(start.Frame)+len(start.Input) == 0 {
+	if len(input) == 0 {
 		_, err = connection.Peek()
 	}
 	if err != nil || connection.SetDeadline(time.Time{}) != nil {
 		connection.Conn.Close()
 		return
 	}
-	start.Login = s.hub.VerifyFirstHello(start.Frame)
 	if connection.CanDetach() {
-		s.driver.attach(connection, start)
+		s.driver.attach(connection, input)
 	} else {
-		s.legacyDriver.attach(connection, start)
+		s.legacyDriver.attach(connection, input)
 	}
 }

@@ -35,9 +35,8 @@ func BenchmarkPeriodicFrame(b *testing.B) {
 	h.AddTracker(tracker)
 	h.Update(func() {
 		h.addViewer(v, new(discardingLink))
-		v.earlyLogin = h.verifyToken("alice")
-		h.receiveFrame(v, gatewaytest.BuildFrame(gatewaytest.NewHello("alice")))
 	})
+	h.logins.completeHello(v, 1, "alice")
 	frame := gatewaytest.BuildFrame(gatewaytest.NewAnnounce("finale"), &protocol.Redeem{Redemptions: make([]payword.Redemption, 3)})
 	replies := []router.Reply{{Tag: uint64(v.peer), Message: protocol.AppendMessage(nil, 2, new(protocol.Redeemed))}}
 	b.ReportAllocs()

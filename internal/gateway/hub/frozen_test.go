@@ -70,7 +70,7 @@ func TestStartingGatewayDefersTicketsUntilItKnowsTheFrozenAccounts(t *testing.T)
 		}
 		frozen, honest, withoutLeader := f.joinSwarm("frozen"), joinOnShard(true), joinOnShard(false)
 		for _, v := range []*fakeViewer{frozen, honest, withoutLeader} {
-			v.send(&protocol.IssueTicket{Batched: true})
+			v.send(&protocol.IssueTicket{})
 		}
 		f.ApplyFrozenList(shard, []payword.AccountID{frozenID})
 		frozen.expectPeersEnabled(false)

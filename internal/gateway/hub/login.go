@@ -36,49 +36,20 @@ func (a *authenticator) handleHello(v *viewer, message protocol.RawMessage) *pro
 	if refusal := message.Decode(&hello); refusal != nil {
 		return refusal
 	}
-	if result := v.earlyLogin; result != nil {
-		v.earlyLogin = nil
-		a.answerHello(v, message.RequestID(), result)
-		return nil
-	}
 	v.verifying = true
 	go a.completeHello(v, message.RequestID(), hello.LoginToken)
 	return nil
 }
 
-// LoginResult is the outcome of Options.VerifyLogin.
-type LoginResult struct {
-	login   Login
-	refusal *protocol.Error
-}
-
-func (h *Hub) verifyToken(token string) *LoginResult {
-	verified, refusal := h.VerifyLogin(token)
-	return &LoginResult{verified, refusal}
-}
-
-// VerifyFirstHello returns nil unless frame begins with a Hello. It lets the goroutine of
-// a handshake do the work of completeHello. The caller does not hold the mutex.
-func (h *Hub) VerifyFirstHello(frame []byte) *LoginResult {
-	var hello protocol.Hello
-	if len(frame) == 0 {
-		return nil
-	}
-	if message, _, refusal := protocol.SplitMessage(frame); refusal != nil || message.Decode(&hello) != nil {
-		return nil
-	}
-	return h.verifyToken(hello.LoginToken)
-}
-
 // completeHello verifies token, answers the Hello, and then handles the messages
 // that followed it. It takes the mutex.
 func (a *authenticator) completeHello(v *viewer, requestID uint32, token string) {
-	result := a.hub.verifyToken(token)
+	verified, refusal := a.hub.VerifyLogin(token)
 	a.hub.Update(func() {
 		if v.closed {
 			return
 		}
-		a.answerHello(v, requestID, result)
+		a.answerHello(v, requestID, verified, refusal)
 		input := v.deferredInput
 		v.verifying, v.deferredInput = false, nil
 		a.hub.handleMessages(v, input)
@@ -86,10 +57,9 @@ func (a *authenticator) completeHello(v *viewer, requestID uint32, token string)
 	})
 }
 
-func (a *authenticator) answerHello(v *viewer, requestID uint32, result *LoginResult) {
-	refusal := result.refusal
+func (a *authenticator) answerHello(v *viewer, requestID uint32, verified Login, refusal *protocol.Error) {
 	if refusal == nil {
-		refusal = a.applyLogin(v, result.login)
+		refusal = a.applyLogin(v, verified)
 	}
 	if refusal == nil {
 		a.sendWelcome(v, requestID)

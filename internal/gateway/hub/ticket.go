@@ -82,10 +82,6 @@ func (t *ticketIssuer) issueTicket(request ticketRequest) *protocol.Error {
 		ticket.ExpiresAt = min(ticket.ExpiresAt, v.entitlementExpiresAt)
 	}
 	unsigned := unsignedTicket{v, request.id, ticket}
-	if !request.Batched {
-		t.sendTickets([]unsignedTicket{unsigned})
-		return nil
-	}
 	if v.awaitsTicket, t.unsignedTickets = true, append(t.unsignedTickets, unsigned); len(t.unsignedTickets) == protocol.MaxTicketsPerSignature {
 		t.flushTickets()
 	}

@@ -16,7 +16,7 @@ func TestTicketsShareASignatureWhileTheirViewersAwaitTheLedger(t *testing.T) {
 		var viewers []*fakeViewer
 		for index := range protocol.MaxTicketsPerSignature + 3 {
 			viewers = append(viewers, f.joinSwarm(fmt.Sprint("viewer-", index)))
-			viewers[index].send(&protocol.IssueTicket{Batched: true}, new(protocol.GetBalance))
+			viewers[index].send(&protocol.IssueTicket{}, new(protocol.GetBalance))
 		}
 		f.answerSubmissions(new(protocol.Balance))
 		signatures := map[payword.Signature]bool{}
@@ -31,7 +31,7 @@ func TestTicketsShareASignatureWhileTheirViewersAwaitTheLedger(t *testing.T) {
 		}
 		testutil.RequireEqual(t, "signatures", len(signatures), 2)
 
-		viewers[0].send(&protocol.IssueTicket{Batched: true})
+		viewers[0].send(&protocol.IssueTicket{})
 		viewers[0].expect(new(protocol.TicketIssued))
 	})
 }

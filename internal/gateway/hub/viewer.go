@@ -89,8 +89,6 @@ type viewer struct {
 	membership    trackerclient.Membership
 	signals       signalLog
 	deferredInput []byte
-	// earlyLogin is the result for the first Hello, if that is known in advance.
-	earlyLogin *LoginResult
 	// titleClaims is nil if the login allows every title.
 	titleClaims *auth.Claims
 }

@@ -59,8 +59,6 @@ type WebSocket struct {
 	fragmented bool
 	// closeStatus, unless 0, overrides the status that the cause of the close implies.
 	closeStatus ws.StatusCode
-	// response is the answer to the upgrade request until the first output carries it.
-	response []byte
 }
 
 // Attach makes w the link of a new viewer of h.
@@ -87,28 +85,6 @@ func (w *WebSocket) IsHubCongested() bool { return w.hub.now < w.hub.prober.cong
 
 // PrefetchAccount requests the memory, outside w, that ReceiveBytes will read.
 func (w *WebSocket) PrefetchAccount() { prefetch.Value(w.viewer.account) }
-
-// Upgrade is what the start of a WebSocket leaves for the I/O layer.
-type Upgrade struct {
-	// Frame is the first frame, if the request carried it.
-	Frame []byte
-	// Response is the HTTP response, if it waits to share a write with the replies to frame.
-	Response []byte
-	// Input has been read after the request.
-	Input []byte
-	// Login is the result for the Hello with which frame begins, or nil.
-	Login *LoginResult
-}
-
-// ReceiveUpgrade handles what arrived with the upgrade request.
-func (w *WebSocket) ReceiveUpgrade(start Upgrade) {
-	if w.response = start.Response; len(start.Frame) > 0 && w.hub.chargeInput(&w.viewer, len(start.Frame)) {
-		w.viewer.earlyLogin = start.Login
-		w.hub.receiveFrame(&w.viewer, start.Frame)
-		w.hub.outbox.writeCompleteOutput(&w.viewer)
-	}
-	w.ReceiveBytes(start.Input)
-}
 
 // ReceiveBytes handles the next bytes of the stream. It modifies data and does not retain it.
 func (w *WebSocket) ReceiveBytes(data []byte) {
@@ -202,11 +178,11 @@ func (w *WebSocket) writeMessage(operation ws.OpCode, payload []byte) bool {
 	if len(payload) > math.MaxUint16 {
 		return false
 	}
-	output := append(append(w.scratch.output[:0], w.response...), finalBit|byte(operation), byte(min(len(payload), length16)))
+	output := append(w.scratch.output[:0], finalBit|byte(operation), byte(min(len(payload), length16)))
 	if len(payload) >= length16 {
 		output = binary.BigEndian.AppendUint16(output, uint16(len(payload)))
 	}
-	w.scratch.output, w.response = append(output, payload...), nil
+	w.scratch.output = append(output, payload...)
 	return w.Send(w.scratch.output)
 }
 
@@ -239,5 +215,5 @@ var closeStatuses = [closeCauseCount]ws.StatusCode{
 
 func (w *WebSocket) close(cause CloseCause) {
 	status := cmp.Or(w.closeStatus, closeStatuses[cause], ws.StatusPolicyViolation)
-	w.SendAndClose(binary.BigEndian.AppendUint16(append(w.response, finalBit|byte(ws.OpClose), 2), uint16(status)))
+	w.SendAndClose(binary.BigEndian.AppendUint16([]byte{finalBit | byte(ws.OpClose), 2}, uint16(status)))
 }
