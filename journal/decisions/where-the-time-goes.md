@@ -58,7 +58,7 @@ outside the service's processes, which is mostly the machines' virtual network. 
 | Brokers: idle | 68% | 68% | 59% | 33% |
 | Why the last were last | Six hosts paired slowly, for a reason that was not traced | Waiting for batch windows | Nothing: no tail | A slower broker, and then a collapse that all hosts shared |
 
-Six generator hosts ended their set-up 30 to 50 s late. They were those with the highest indexes, and had no more steal time than the others, so they probably had more work. Their lateness is left out of the
+Six generator hosts ended their set-up 30 to 50 s late. They were those with the highest indexes, and three of them had little steal time, so they probably had more work. Their lateness is left out of the
 viewers' latencies of the steady state, which are of the other 28 hosts from second 5, and of the join wave, which are from second 40. From second 140 to 225, when the late exits were
 being answered, the gateway hosts were 18% computing, 38% in the network, 13% stolen and 31% idle.
 
