@@ -91,17 +91,16 @@ func (f *fixture) throttleCPU(cpu int, share float64) (removeLimit func()) {
 type redemptionBurst struct {
 	prepareResource      func(*fixture) brokerResource
 	leaverCount, seconds int
-	// p99Ceiling, unless it is 0, replaces maxP99, which the burst is expected to miss.
-	p99Ceiling time.Duration
 }
 
 // The generator of one burst needs up to 12 cores, so the runs are sequential.
+// The two large bursts miss their goal (K174).
 func TestFirstCommitmentsPassABurstOfRedemptions(t *testing.T) {
 	for name, burst := range map[string]redemptionBurst{
-		"cpu":             {(*fixture).prepareBrokerCPU, 20_000, 5, 45 * time.Second},
-		"bandwidth":       {(*fixture).prepareBrokerBandwidth, 20_000, 5, 45 * time.Second},
-		"small-bandwidth": {(*fixture).prepareBrokerBandwidth, viewerCount, 8, 0},
-		"small-cpu":       {(*fixture).prepareBrokerCPU, viewerCount, 8, 0},
+		"cpu":             {(*fixture).prepareBrokerCPU, 20_000, 5},
+		"bandwidth":       {(*fixture).prepareBrokerBandwidth, 20_000, 5},
+		"small-bandwidth": {(*fixture).prepareBrokerBandwidth, viewerCount, 8},
+		"small-cpu":       {(*fixture).prepareBrokerCPU, viewerCount, 8},
 	} {
 		t.Run(name, func(t *testing.T) {
 			forEachVariant(t, func(t *testing.T, proxy proxyName) { startService(t, proxy).runRedemptionBurst(burst) })
@@ -140,11 +139,7 @@ func (f *fixture) runRedemptionBurst(burst redemptionBurst) {
 		f.t.Error("expected a use of at least 80%")
 	}
 	for _, end := range []int{burstEnd, burstStart + 30} {
-		if burst.p99Ceiling > 0 {
-			line.expectP99Miss(measure.FirstCommitmentLatency, burstStart, end, burst.p99Ceiling)
-		} else {
-			line.checkP99(measure.FirstCommitmentLatency, burstStart, end)
-		}
+		line.checkP99(measure.FirstCommitmentLatency, burstStart, end)
 	}
 	redeemP99 := line.findP99(measure.RedeemLatency, burstStart, burstStart+30)
 	f.t.Logf("the p99 of the redemptions is %v, and that of the generator's lag %v", redeemP99, line.findP99(measure.GeneratorLag, burstStart, burstEnd))

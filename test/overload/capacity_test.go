@@ -9,7 +9,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -87,12 +86,8 @@ func TestJoinsBeyondTheGatewaysCPU(t *testing.T) {
 		admittedRate := (line.countConnected(joinEnd) - line.countConnected(joinStart)) / (joinEnd - joinStart)
 		f.t.Logf("%d of %d joins a second are admitted", admittedRate, offeredRate)
 		// The opens of a joiner include its wait for admission, so only redemptions are checked.
-		if f.proxy == nginx {
-			// nginx cannot hold joiners back while the gateways lack CPU.
-			line.expectP99Miss(measure.RedeemLatency, joinStart, joinEnd, 10*time.Second)
-		} else {
-			line.checkP99(measure.RedeemLatency, joinStart, joinEnd)
-		}
+		// nginx misses this goal (K174), because it cannot hold joiners back while the gateways lack CPU.
+		line.checkP99(measure.RedeemLatency, joinStart, joinEnd)
 		mutex.Lock()
 		defer mutex.Unlock()
 		// Behind nginx, a join costs a gateway no TLS handshake.

@@ -138,8 +138,8 @@ func TestConnectionsOutlastATotalCut(t *testing.T) {
 		if p99 := line.findP99(measure.RedeemLatency, faultEnd+5, faultEnd+5+windowSeconds); p99 > rawsocket.MinRetransmissionLimit {
 			t.Errorf("the p99 of redemptions is %v, expected at most one retransmission timeout of %v", p99, rawsocket.MinRetransmissionLimit)
 		}
-		// TCP resumes only at its next retransmission.
-		testutil.ExpectBug(t, "K174", line.findP99Violation(measure.HonestLatency, faultEnd+5, faultEnd+5+windowSeconds))
+		// This goal is missed (K174), because TCP resumes only at its next retransmission.
+		line.checkP99(measure.HonestLatency, faultEnd+5, faultEnd+5+windowSeconds)
 		if t.Logf("the service has accepted %d connections", handshakeCount); handshakeCount > viewerCount/2 {
 			t.Errorf("the handshake count is %d, expected at most %d", handshakeCount, viewerCount/2)
 		}

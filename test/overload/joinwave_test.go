@@ -3,11 +3,9 @@
 package overload
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/load/workload"
 )
 
@@ -34,12 +32,8 @@ func TestJoinWaveRecoversFromAFullQueue(t *testing.T) {
 
 func TestJoinWaveRecoversFromAQueueThatFillsAtItsEnd(t *testing.T) {
 	t.Parallel()
-	const ceilingSeconds = 210
-	line := runJoinWave(t, waveEnd-3, ceilingSeconds+2*windowSeconds)
-	line.checkRecovery(waveEnd, 0.95, ceilingSeconds)
-	var violation error
-	if seconds := line.findRecoveryTime(waveEnd, 0.95); seconds > maxWaveRecoverySeconds {
-		violation = fmt.Errorf("the recovery time is %d s, expected at most %d s", seconds, maxWaveRecoverySeconds)
-	}
-	testutil.ExpectBug(t, "K17", violation)
+	const observedSeconds = 210
+	line := runJoinWave(t, waveEnd-3, observedSeconds+2*windowSeconds)
+	// This goal is missed (K17).
+	line.checkRecovery(waveEnd, 0.95, maxWaveRecoverySeconds)
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/report"
 )
@@ -77,15 +76,6 @@ func (l *timeline) findConnectionViolation(faultEnd int, minShare float64, maxSe
 		return fmt.Errorf("%.0f%% are connected after %d s, expected at most %d s", 100*minShare, second-faultEnd, maxSeconds)
 	}
 	return nil
-}
-
-// expectP99Miss marks maxP99 as a goal that is missed, and still requires a p99 of at most ceiling.
-func (l *timeline) expectP99Miss(distribution measure.Distribution, from, to int, ceiling time.Duration) {
-	l.t.Helper()
-	if p99 := l.findP99(distribution, from, to); p99 > ceiling {
-		l.t.Errorf("the p99 of %s is %v, expected at most %v", distribution, p99, ceiling)
-	}
-	testutil.ExpectBug(l.t, "K174", l.findP99Violation(distribution, from, to))
 }
 
 func (l *timeline) checkRecovery(faultEnd int, minShare float64, maxSeconds int) {
