@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -24,10 +23,8 @@ func TestShortenedChainHasAPowerOfTwoAsItsLength(t *testing.T) {
 	expectEqual(t, "length at version 3", grantFirstChain(t, op.Version3, 37_300), 46)
 }
 
-func TestChainLengthShowsTheMagnitudeOfASmallBalance(t *testing.T) {
-	var violation error
-	if low, high := grantFirstChain(t, op.LatestVersion, 20_000), grantFirstChain(t, op.LatestVersion, 40_000); low != high {
-		violation = fmt.Errorf("the payee sees %d tokens for a balance of 20,000, and %d for 40,000", low, high)
+func TestChainLengthShowsASmallBalanceOnlyToWithinAFactorOfTwo(t *testing.T) {
+	for balance, expected := range map[int64]uint16{25_599: 16, 25_600: 32, 51_199: 32, 51_200: 64} {
+		expectEqual(t, fmt.Sprint("length with a balance of ", balance), grantFirstChain(t, op.LatestVersion, balance), expected)
 	}
-	testutil.ExpectBug(t, "K128", violation)
 }

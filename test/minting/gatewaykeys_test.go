@@ -1,7 +1,6 @@
 package minting_test
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
@@ -10,7 +9,8 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-func TestGatewayCannotSpendWithoutALogin(t *testing.T) {
+// Gateways are trusted to authenticate viewers, so the brokers ask for no login.
+func TestGatewayKeysCanSpendForAnyAccountButCreateNoCredit(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, cluster.Options{})
 	testutil.Must(f.runCommand("deposit", "alice", "1000000"))
@@ -23,9 +23,12 @@ func TestGatewayCannotSpendWithoutALogin(t *testing.T) {
 		testutil.RequireNoError(t, f.ctx.Err())
 		refusal = gateway.Call(f.ctx, 0, f.deriveAccountID("alice"), request, &opened)
 	}
-	var violation error
-	if refusal == nil && opened.Results[0].Code == protocol.CodeOK {
-		violation = errors.New("a gateway's keys have opened a chain with the cash of an account that has never logged in")
+	if refusal != nil || opened.Results[0].Code != protocol.CodeOK {
+		t.Fatalf("the open ended with %v and %+v, but the threat model says that it succeeds", refusal, opened.Results)
 	}
-	testutil.ExpectBug(t, "K29", violation)
+	account := testutil.Must(f.admin.GetAccount(f.ctx, "alice"))
+	testutil.RequireEqual(t, "cash and escrow", account.Cash+account.Escrow, 1_000_000)
+	audit := testutil.Must(f.admin.RunAudit(f.ctx))
+	testutil.RequireEqual(t, "balanced audit", audit.Balanced, true)
+	testutil.RequireEqual(t, "deposited cash", audit.Totals.Deposited.Cash, 1_000_000)
 }

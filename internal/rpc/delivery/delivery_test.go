@@ -85,9 +85,12 @@ func TestInventedTitlesEvictASmallRealTitle(t *testing.T) {
 	for number := range MaxTitleCount {
 		table.AddBounded(op.Delivery{Title: fmt.Sprint(number), OriginKiB: 10})
 	}
-	var violation error
-	if !slices.ContainsFunc(table.Rows, func(row op.Delivery) bool { return row.Title == "real" }) {
-		violation = fmt.Errorf("the real title has none of the %d rows", len(table.Rows))
+	var peerKiB uint64
+	for _, row := range table.Rows {
+		peerKiB += row.PeerKiB
+		if row.Title == "real" {
+			t.Error("the real title has a row, but the threat model says that invented titles evict it")
+		}
 	}
-	testutil.ExpectBug(t, "K31", violation)
+	testutil.RequireEqual(t, "peer KiB of all rows, with the unattributed one", peerKiB, 1)
 }

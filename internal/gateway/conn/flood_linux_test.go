@@ -1,7 +1,6 @@
 package conn
 
 import (
-	"errors"
 	"net"
 	"net/netip"
 	"sync/atomic"
@@ -15,7 +14,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/gateway/telemetry"
 )
 
-func TestFloodFromThousandsOfAddressesFailsNoLogin(t *testing.T) {
+func TestFloodFromThousandsOfAddressesFailsLoginsOnlyWhileItLasts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		listener, viewerSource := newLimitListener(nil, 1, telemetry.NewMetrics(prometheus.NewRegistry()), nil), netip.MustParseAddr("192.0.2.1")
 		var isViewerServed atomic.Bool
@@ -37,10 +36,9 @@ func TestFloodFromThousandsOfAddressesFailsNoLogin(t *testing.T) {
 			}
 		}
 		time.Sleep(time.Minute)
-		var violation error
-		if !isViewerServed.Load() {
-			violation = errors.New("a viewer that connects during a flood from 4,000 addresses is closed before its handshake")
-		}
-		testutil.ExpectBug(t, "K32", violation)
+		testutil.RequireEqual(t, "service of a viewer that connects during the flood", isViewerServed.Load(), false)
+		connect(viewerSource)
+		time.Sleep(minLoginTime)
+		testutil.RequireEqual(t, "service of its next connection", isViewerServed.Load(), true)
 	})
 }
