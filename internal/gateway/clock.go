@@ -50,7 +50,7 @@ func (s *Server) followClock(ctx context.Context) {
 	if err != nil {
 		return
 	}
-	s.logins.hasAgreedTime.Store(true)
+	s.logins.recordAgreedTime()
 	polledAt, wasAgreed := time.Now(), true
 	for sleep.For(ctx, clockReviewInterval) == nil {
 		_, isAgreed := s.clock.Read()

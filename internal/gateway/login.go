@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/httpjson"
 	"github.com/novellastream/chunkpay/internal/config"
@@ -16,12 +17,18 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
+// startupTimeout covers the first connection to a broker, and the first comparison of the brokers' clocks.
+const startupTimeout = 3 * time.Second
+
 // loginVerifier turns tokens into logins.
 type loginVerifier struct {
 	*auth.Verifier
 	accountKey []byte
 	// hasAgreedTime is set once the brokers have told the gateway their time.
 	hasAgreedTime atomic.Bool
+	// startup ends with that, or after startupTimeout. Logins wait for it, so a restart refuses none.
+	startup    context.Context
+	endStartup context.CancelFunc
 }
 
 func loadLoginVerifier(ctx context.Context, cluster *config.Cluster, clock *clusterclock.Clock) (*loginVerifier, error) {
@@ -31,7 +38,15 @@ func loadLoginVerifier(ctx context.Context, cluster *config.Cluster, clock *clus
 		return nil, err
 	}
 	verifier.ReadClock = clock.Now
-	return &loginVerifier{Verifier: verifier, accountKey: accountKey}, nil
+	logins := &loginVerifier{Verifier: verifier, accountKey: accountKey}
+	logins.startup, logins.endStartup = context.WithTimeout(ctx, startupTimeout)
+	return logins, nil
+}
+
+// recordAgreedTime follows the first answer of the brokers.
+func (l *loginVerifier) recordAgreedTime() {
+	l.hasAgreedTime.Store(true)
+	l.endStartup()
 }
 
 // checkTime fails while the gateway has only its own clock, which may be wrong in either direction.
@@ -43,6 +58,7 @@ func (l *loginVerifier) checkTime() *protocol.Error {
 }
 
 func (l *loginVerifier) verifyLogin(token string) (hub.Login, *protocol.Error) {
+	<-l.startup.Done()
 	if refusal := l.checkTime(); refusal != nil {
 		return hub.Login{}, refusal
 	}

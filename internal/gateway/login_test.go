@@ -43,10 +43,11 @@ func TestLoginsExpireByTheAgreedTimeAlone(t *testing.T) {
 				}
 				return protocol.CodeOK
 			}
+			logins.endStartup()
 			testutil.RequireEqual(t, "expired token before the brokers answer", verifyToken(expired), protocol.CodeUnavailable)
 			testutil.RequireEqual(t, "valid token before the brokers answer", verifyToken(valid), protocol.CodeUnavailable)
 			clock.RecordOffsets([]time.Duration{-offset, -offset}, 2, 3)
-			logins.hasAgreedTime.Store(true)
+			logins.recordAgreedTime()
 			offset = testCase.laterOffset
 			testutil.RequireEqual(t, "expired token", verifyToken(expired), protocol.CodeLoginExpired)
 			testutil.RequireEqual(t, "token of an issuer that is ahead", verifyToken(fromTheFuture), protocol.CodeOK)
@@ -54,4 +55,17 @@ func TestLoginsExpireByTheAgreedTimeAlone(t *testing.T) {
 			testutil.RequireEqual(t, "expired token after that", verifyToken(expired), protocol.CodeLoginExpired)
 		})
 	}
+}
+
+func TestLoginAtTheStartWaitsForTheAgreedTime(t *testing.T) {
+	f := gatewaytest.NewFixture(t, func(*config.Cluster) {})
+	synctest.Test(t, func(t *testing.T) {
+		token := testutil.Must(testutil.Must(f.Cluster.LoadLoginIssuer()).IssueToken("alice", time.Hour, auth.Claims{}))
+		for delay, isAccepted := range map[time.Duration]bool{startupTimeout / 2: true, 2 * startupTimeout: false} {
+			logins := testutil.Must(loadLoginVerifier(t.Context(), f.Cluster, clusterclock.New(nil)))
+			time.AfterFunc(delay, logins.recordAgreedTime)
+			_, refusal := logins.verifyLogin(token)
+			testutil.RequireEqual(t, "acceptance with the time after "+delay.String(), refusal == nil, isAccepted)
+		}
+	})
 }
