@@ -6,19 +6,18 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
-	"github.com/novellastream/chunkpay/internal/load/cluster"
 )
 
 // Upgrade holds the executables of a cluster that starts on the previous release.
 type Upgrade struct{ Released, Current string }
 
 // restart starts target. Until the upgrade, it chooses a broker's release at random. Broker 1
-// stays on the previous one, so the ledger must keep its version, and so do the gateways.
+// stays on the previous one, so the ledger must keep its version. So does gateway 1, beside upgraded gateways.
 func (n *injector) restart(target config.Identity) error {
 	switch {
 	case n.upgrade == nil:
 		return n.cluster.Restart(target)
-	case n.holdsUpgrade.Load() && (target.Role != config.RoleBroker || target == cluster.Broker(1) || drawPercent(n.random, 30)):
+	case n.holdsUpgrade.Load() && (target.ID == 1 || target.Role == config.RoleBroker && drawPercent(n.random, 30)):
 		return n.cluster.RestartWith(target, n.upgrade.Released)
 	default:
 		return n.cluster.RestartWith(target, n.upgrade.Current)

@@ -39,7 +39,7 @@ func TestBrokerCutOffFromTheSettingsShardFollowsAChange(t *testing.T) {
 	viewer, cutOff := h.connectDevice(subject, 0), cluster.Broker(ownShard.Leader)
 	testutil.RequireNoError(t, h.Block(cutOff, cluster.Broker(settingsShard.Leader)))
 	testutil.Must(h.admin.UpdateSettings(h.ctx, func(settings *admin.Settings) { settings.QualityPrice = 777_000 }))
-	h.waitUntil("the shard quotes the new price", func() bool { return testutil.Must(viewer.GetEntitlement(h.ctx)).QualityPrice == 777_000 })
+	testutil.RequireEqual(t, "quality price of the shard", testutil.Must(viewer.GetEntitlement(h.ctx)).QualityPrice, 777_000)
 }
 
 // startSplitCluster starts four brokers, of which near cannot reach far.
@@ -77,6 +77,28 @@ func TestRefusedPriceDoesNotBlockTheKillSwitch(t *testing.T) {
 	after := testutil.Must(h.admin.GetSettings(h.ctx))
 	testutil.RequireEqual(t, "rollout", after.RolloutPercent, 0)
 	testutil.RequireEqual(t, "quality price", after.QualityPrice, before.QualityPrice)
+}
+
+func TestBrokerIsAddedAndPeersAreSwitchedOffWhileAShardIsDown(t *testing.T) {
+	t.Parallel()
+	h := startClusterWith(t, cluster.Options{BrokerCount: 4, GatewayCount: 1, Configure: func(settings *config.Cluster) { settings.ShardCount = 4 }})
+	// Shard 0 keeps two replicas. Some other shard has its majority on the two brokers that fail.
+	viewer, survivors := h.connectWelcomedDevice("viewer", 0), testutil.Must(h.admin.GetStatus(h.ctx)).Shards[0].Replicas[:2]
+	for _, broker := range h.ListRole(config.RoleBroker) {
+		if !slices.ContainsFunc(survivors, func(replica admin.ReplicaStatus) bool { return replica.Broker == broker.ID }) {
+			testutil.RequireNoError(t, h.Kill(broker))
+		}
+	}
+	h.waitUntil("shard 0 serves, and another is down", func() bool {
+		status := testutil.Must(h.admin.GetStatus(h.ctx))
+		return status.Shards[0].Serving && !status.Serving
+	})
+	addresses := testutil.Must(h.ReserveAddresses(2))
+	h.requireOutput(fmt.Sprintf("broker add 9 --spare --address %s --admin-address %s", addresses[0], addresses[1]), true, "is a member")
+	// With a token, the command sends no signed order, so the change is that of the ledger.
+	h.requireOutput("settings --rollout 0 --admin-token "+h.connectAdmin(int(survivors[0].Broker)-1).token, true, "rollout        0%")
+	h.waitForPeersEnabled(viewer, false)
+	h.requireOutput("settings --price 200", false, "prices and windows cannot change")
 }
 
 func TestPricesDoNotChangeWhileAShardIsCutOff(t *testing.T) {
