@@ -81,20 +81,14 @@ func setRollout(command *cobra.Command, client *adminclient.Client, percent uint
 
 // storeRollout raises setAtMillis if the current setting is as late.
 func storeRollout(ctx context.Context, client *adminclient.Client, percent uint8, setAtMillis *int64, changeOthers func(*admin.Settings)) (*admin.Settings, error) {
-	for sendsTime := true; ; sendsTime = false {
-		settings, err := client.UpdateSettings(ctx, func(s *admin.Settings) {
-			if s.RolloutPercent, s.RolloutLimit = percent, nil; changeOthers != nil {
-				changeOthers(s)
-			}
-			if *setAtMillis, s.RolloutSetAtMillis = max(*setAtMillis, s.RolloutSetAtMillis+1), 0; sendsTime {
-				s.RolloutSetAtMillis = *setAtMillis
-			}
-		})
-		// During an upgrade, a broker of release 0.3 refuses the time.
-		if refusal, _ := errors.AsType[*protocol.Error](err); refusal == nil || refusal.Reason != protocol.CodeMalformed || !sendsTime {
-			return settings, err
+	return client.UpdateSettings(ctx, func(s *admin.Settings) {
+		s.RolloutPercent, s.RolloutLimit = percent, nil
+		if changeOthers != nil {
+			changeOthers(s)
 		}
-	}
+		*setAtMillis = max(*setAtMillis, s.RolloutSetAtMillis+1)
+		s.RolloutSetAtMillis = *setAtMillis
+	})
 }
 
 // reportOrder fails if no gateway has the order, or if other changes have needed the ledger.

@@ -52,8 +52,7 @@ type SettingsRequest struct {
 	Settings
 	// Force allows the removal of a key from PublicKeys before its chains are sealed.
 	Force bool `json:"force,omitzero"`
-	// TitleWidths is ignored. Brokers of 0.3.0 require it, so during a rolling upgrade
-	// no request without it suits every broker.
+	// TitleWidths is ignored. The command of release 0.5 sends it.
 	TitleWidths []any `json:"title_widths,omitzero"`
 	// ChangeID is set by the broker, and is equal for all attempts of one call. It may be empty.
 	ChangeID string `json:"-"`

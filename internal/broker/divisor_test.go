@@ -22,7 +22,7 @@ func TestWindowsFollowTheNumberOfGatewayProcesses(t *testing.T) {
 	for _, connected := range routers {
 		f.waitUntil("the window is halved", func() bool { return connected.GetWindows().Divisor == 2 })
 	}
-	// The fixture's router, like one of release 0.3, has not asked for the divisor.
+	// The fixture's router has not asked for the divisor.
 	f.open(f.createAccount(0), f.createAccount(1))
 	if divisor := f.router.GetWindows().Divisor; divisor != 0 {
 		t.Errorf("a router without a slow lane has received the divisor %d", divisor)

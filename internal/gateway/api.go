@@ -28,6 +28,7 @@ func (s *Server) newPublicHandler() http.Handler {
 			writer.Header().Set("Access-Control-Allow-Origin", "*")
 			// A page without a ticket takes the service's time from Date.
 			writer.Header().Set("Access-Control-Expose-Headers", "Retry-After, Date")
+			writer.Header().Set("Date", s.clock.Now().UTC().Format(http.TimeFormat))
 			closeAfterResponse(writer)
 			switch {
 			// net/http omits the body of the response to HEAD.

@@ -54,7 +54,7 @@ func (s *Server) readOwnState() readiness.OwnState {
 			IsReady:          hasKeys && !s.draining.Load() && s.withdrawal.Load() == nil && s.logins.checkTime() == nil,
 			ServedShardCount: len(servedShards), ServedShardsDigest: readiness.DigestShards(servedShards),
 			Occupancy: occupancy, IsCongested: isCongested,
-			KeysDigest: keys.DocumentDigest, UsableKeysDigest: keys.Digest, KeysAge: time.Since(keys.FetchedAt),
+			KeysDigest: keys.Digest, KeysAge: time.Since(keys.FetchedAt),
 		},
 		LacksShards: len(servedShards) < int(s.shardCount), LacksKeys: !hasKeys, HasKeyFetchFailed: keys.HasFetchFailed,
 	}

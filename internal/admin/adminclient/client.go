@@ -176,7 +176,7 @@ func (c *Client) updateSettings(ctx context.Context, change func(*admin.Settings
 		return nil, err
 	}
 	change(settings)
-	return Call[admin.Settings](ctx, c, http.MethodPut, admin.PathSettings, admin.SettingsRequest{Settings: *settings, Force: force, TitleWidths: []any{}})
+	return Call[admin.Settings](ctx, c, http.MethodPut, admin.PathSettings, admin.SettingsRequest{Settings: *settings, Force: force})
 }
 
 // GetAccount reads one account.

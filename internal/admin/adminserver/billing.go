@@ -46,7 +46,8 @@ func (s *Server) handleClosePeriod(request *http.Request, log *writeLog) (any, *
 		return nil, failure
 	}
 	writes := []pendingWrite{{shard: clusterShard, Request: op.Request{Operation: &op.ClosePeriod{Period: period}}}}
-	if failure = s.identifyWrites(request, writes); failure == nil && period > 1 {
+	identifyWrites(request, writes)
+	if period > 1 {
 		_, failure = s.buildPeriodReport(ctx, period-1)
 	}
 	if failure == nil || !failure.Reason.Retryable() {

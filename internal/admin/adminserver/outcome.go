@@ -16,8 +16,7 @@ import (
 )
 
 // Any attempt of a call may arrive after the caller's next call. The ledger therefore stores the
-// outcome of each write under an ID that all attempts share. During an upgrade, a shard may lack the
-// operations for that, which it answers with protocol.CodeUnsupportedVersion.
+// outcome of each write under an ID that all attempts share.
 
 // clusterShard stores the outcomes of the writes that concern no account.
 const clusterShard = 0
@@ -52,25 +51,20 @@ func deriveWriteIDs(writes []pendingWrite, callID string) []op.WriteID {
 
 // identifyWrites sets the ID of each write, and its scope if request has no call ID.
 // All equal requests without one thus share their refusals.
-func (s *Server) identifyWrites(request *http.Request, writes []pendingWrite) *protocol.Error {
-	ctx, callID := request.Context(), request.Header.Get(admin.HeaderCallID)
+func identifyWrites(request *http.Request, writes []pendingWrite) {
+	callID := request.Header.Get(admin.HeaderCallID)
 	for index, id := range deriveWriteIDs(writes, cmp.Or(callID, rand.Text())) {
 		writes[index].WriteID = id
 	}
 	if callID != "" {
-		return nil
+		return
 	}
-	// A leader of an earlier version cannot decode a scope.
-	shards, failure := s.readShards(ctx, writes)
 	for index, id := range deriveWriteIDs(writes, "") {
-		if _, found := shards[writes[index].shard]; found {
-			writes[index].WriteScope = op.WriteScope{Group: id.Group}
-		}
+		writes[index].WriteScope = op.WriteScope{Group: id.Group}
 	}
-	return failure
 }
 
-// readShards returns the outcome of an op.GetEntryCount for each shard of writes that supports it.
+// readShards returns the outcome of an op.GetEntryCount for each shard of writes.
 func (s *Server) readShards(ctx context.Context, writes []pendingWrite) (map[uint16]op.Outcome, *protocol.Error) {
 	var reads []shardRequest
 	outcomes := map[uint16]op.Outcome{}
@@ -83,14 +77,10 @@ func (s *Server) readShards(ctx context.Context, writes []pendingWrite) (map[uin
 	replies, failure := s.executeRequests(ctx, reads)
 	for index, reply := range replies {
 		var outcome op.Outcome
-		switch refusal := reply.Decode(&outcome); {
-		case refusal == nil:
-			outcomes[reads[index].shard] = outcome
-		case refusal.Reason == protocol.CodeUnsupportedVersion:
-			delete(outcomes, reads[index].shard)
-		default:
+		if refusal := reply.Decode(&outcome); refusal != nil {
 			return nil, refusal
 		}
+		outcomes[reads[index].shard] = outcome
 	}
 	return outcomes, failure
 }
@@ -113,7 +103,7 @@ func (s *Server) storeDecisions(ctx context.Context, decisions ...decision) *pro
 	for index, reply := range replies {
 		if refusal := reply.Decode(new(op.Outcome)); refusal == nil {
 			*decisions[index].code = protocol.CodeOK
-		} else if refusal.Reason != protocol.CodeUnsupportedVersion {
+		} else {
 			*decisions[index].code = refusal.Reason
 		}
 	}
@@ -159,7 +149,7 @@ func (s *Server) changeClusterOnce(request *http.Request, body any, change func(
 		return failure
 	}
 	var outcome op.Outcome
-	if refusal := replies[0].Decode(&outcome); refusal != nil && refusal.Reason != protocol.CodeUnsupportedVersion {
+	if refusal := replies[0].Decode(&outcome); refusal != nil {
 		return newStoredRefusal(refusal.Reason)
 	} else if outcome.Duplicate {
 		return nil

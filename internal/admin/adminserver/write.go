@@ -37,9 +37,7 @@ func (s *Server) newWriteHandler(route *admin.WriteRoute) handler {
 			}
 		}
 		logWrites(log, writes)
-		if failure := s.identifyWrites(request, writes); failure != nil {
-			return nil, failure
-		}
+		identifyWrites(request, writes)
 		results, failure := s.executeWrites(request.Context(), writes)
 		return admin.ResultList[admin.Result]{Results: results}, failure
 	}

@@ -27,7 +27,7 @@ var _ = defineGatewayMethod(wire.MethodReportDeliveries, func(ctx context.Contex
 })
 
 // validateDeliveries clears each invalid title, and refuses deliveries that exceed one operation.
-// A gateway of 0.3.0 forwards invalid titles, and would repeat a refused batch forever.
+// An invalid title is no reason to refuse, because the gateway would repeat the batch forever.
 func validateDeliveries(deliveries []delivery.Delivery) *protocol.Error {
 	for index := range deliveries {
 		if protocol.ValidateTitle(deliveries[index].Title) != nil {

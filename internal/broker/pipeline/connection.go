@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -187,7 +188,7 @@ func (c *connection) readPackets(reader io.Reader) error {
 				return err
 			}
 		case wire.PacketPing:
-			if string(batch.packet) == wire.PingWithdrawn {
+			if bytes.HasPrefix(batch.packet, []byte(wire.PingWithdrawn)) {
 				c.withdrawnUntil.Store(int64(time.Since(processStart) + maxGatewaySilence))
 			}
 			batch.release()
@@ -199,7 +200,7 @@ func (c *connection) readPackets(reader io.Reader) error {
 			batch.credential = c.verifyCredential(batch)
 			c.pipeline.enqueue(batch)
 		default:
-			return fmt.Errorf("packet has unknown kind %d", kind)
+			batch.release() // A later release has added the kind.
 		}
 	}
 }

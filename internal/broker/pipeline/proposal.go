@@ -101,7 +101,7 @@ func (p *proposal) buildEntry() {
 		// An agreed time is never clamped, or one entry with a wrong date would decide all later ones.
 		now, entryTime = state.ClampTime(now), shardstate.SelectUnconfirmedTime(now, p.shard.Shard)
 	}
-	if last, exists := shardstate.FindLastEntryTime(p.shard.Shard); exists && p.version >= op.Version4 && entryTime.Sub(last) > history.MaxTimeStep {
+	if last, exists := shardstate.FindLastEntryTime(p.shard.Shard); exists && entryTime.Sub(last) > history.MaxTimeStep {
 		// The pause may be that of a virtual machine, which was restored with this process in its memory.
 		p.shard.RenewWriterID()
 		p.batch.Append(&op.SkipChainNumbers{})

@@ -1,7 +1,6 @@
 package tracker
 
 import (
-	"encoding/binary"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -168,7 +167,7 @@ func (g *Session) handleItem(peer protocol.PeerID, message protocol.RawMessage, 
 		err = g.handleFindPeers(peer, message, now)
 	case protocol.TypeOutcomes:
 		err = g.handleOutcomes(peer, message, now)
-	case wire.TypeSeedOffer, protocol.TypeFindSeedRange:
+	case wire.TypeSeedOffer:
 		err = g.handleSeedOffer(peer, message, now)
 	default:
 		// This is a viewer's request that a later release has added.
@@ -237,7 +236,7 @@ func (g *Session) handleMember(peer protocol.PeerID, message protocol.RawMessage
 		return err
 	}
 	if title := state.Announce.Title; title != member.Title() && protocol.ValidateTitle(title) != nil {
-		// A gateway of release 0.3 forwards such titles, and must keep its connection.
+		// An error would end the connection, and with it the memberships of all other viewers.
 		g.removeMember(slot)
 		return nil
 	}
@@ -292,13 +291,7 @@ func (g *Session) handleOutcomes(peer protocol.PeerID, message protocol.RawMessa
 
 func (g *Session) handleSeedOffer(peer protocol.PeerID, message protocol.RawMessage, now time.Duration) error {
 	var offer wire.SeedOffer
-	var body codec.Value = &offer
-	if message.Type() == protocol.TypeFindSeedRange {
-		// A gateway of release 0.3 names no account, so each connection counts as one.
-		body = &offer.FindSeedRange
-		binary.LittleEndian.PutUint64(offer.Account[:], uint64(peer))
-	}
-	if err := codec.Decode(message.Body(), body); err != nil {
+	if err := codec.Decode(message.Body(), &offer); err != nil {
 		return err
 	}
 	assigned := g.service.tracker.AssignSeedRange(offer.Account, &offer.FindSeedRange, now)

@@ -117,7 +117,7 @@ func TestUnderLoadOnlyUrgentRepliesAreFlushedAtOnce(t *testing.T) {
 
 func FuzzHandleItems(f *testing.F) {
 	f.Add(append(encodeItem(3, &wire.Member{Announce: newAnnounce(0, 1000)}), encodeItem(3, &protocol.FindPeers{Count: 200})...))
-	f.Add(append(encodeItem(0, &wire.Relay{}), encodeItem(0, &protocol.FindSeedRange{})...))
+	f.Add(append(encodeItem(0, &wire.Relay{}), encodeItem(0, &wire.SeedOffer{})...))
 	f.Add(append(encodeItem(3, &wire.Member{Announce: newAnnounce(0, 1000)}), encodeItem(3, &protocol.Outcomes{Outcomes: make([]protocol.Outcome, 2)})...))
 	f.Fuzz(func(t *testing.T, items []byte) {
 		service := newTestService()

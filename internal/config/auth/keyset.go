@@ -2,7 +2,6 @@ package auth
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -45,10 +44,9 @@ type KeySet interface {
 // KeyState describes a key set that is fetched from a URL. For a file, it is the zero value.
 type KeyState struct {
 	// Digest identifies the usable keys of the last document that was fetched, at FetchedAt.
-	// DocumentDigest identifies its bytes.
-	Digest, DocumentDigest string
-	FetchedAt              time.Time
-	HasFetchFailed         bool
+	Digest         string
+	FetchedAt      time.Time
+	HasFetchFailed bool
 }
 
 type fileKeySet struct {
@@ -153,7 +151,7 @@ func (s *remoteKeySet) refreshKeys(ctx context.Context) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err == nil {
-		s.keys, s.state = keys, KeyState{Digest: keys.digest, DocumentDigest: fmt.Sprintf("%x", sha256.Sum256(document)), FetchedAt: time.Now()}
+		s.keys, s.state = keys, KeyState{Digest: keys.digest, FetchedAt: time.Now()}
 	} else if ctx.Err() == nil && (s.fetchErr == nil || s.fetchErr.Error() != err.Error()) {
 		slog.Warn("cannot fetch the login key set", "url", s.url, "error", err)
 	}

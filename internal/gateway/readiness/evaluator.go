@@ -36,16 +36,14 @@ type State struct {
 	// IsReady is true if the gateway accepts logins.
 	IsReady          bool `json:"ready"`
 	ServedShardCount int  `json:"served_shards"`
-	// ServedShardsDigest is the result of DigestShards. A host of release 0.4 omits it.
+	// ServedShardsDigest is the result of DigestShards.
 	ServedShardsDigest string `json:"served_shards_digest"`
 	// Occupancy is the share of the host's connections that is in use.
 	Occupancy float64 `json:"occupancy"`
 	// IsCongested is true if the gateway has recently been slow to answer, or turns new viewers away.
 	IsCongested bool `json:"congested"`
-	// UsableKeysDigest identifies the login keys in any order. A host of release 0.4 omits it.
-	UsableKeysDigest string `json:"usable_keys_digest"`
-	// KeysDigest identifies their document, and KeysAge is the time since it was fetched.
-	KeysDigest string        `json:"keys_digest"`
+	// KeysDigest identifies the usable login keys in any order, and KeysAge is the time since they were fetched.
+	KeysDigest string        `json:"usable_keys_digest"`
 	KeysAge    time.Duration `json:"keys_age_ns"`
 }
 
@@ -65,10 +63,6 @@ const (
 	CauseLoginKeys Cause = "login_keys"
 )
 
-func (s State) hasSameKeys(other State) bool {
-	return s.KeysDigest == other.KeysDigest || s.UsableKeysDigest != "" && s.UsableKeysDigest == other.UsableKeysDigest
-}
-
 // DigestShards identifies a list of shards in ascending order.
 func DigestShards(shards []uint16) string {
 	return fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, shards)))
@@ -77,11 +71,7 @@ func DigestShards(shards []uint16) string {
 // compareShards is positive if s should serve in place of other. The digests decide between equally
 // many shards, because brokers hand their shards over only once their gateways have withdrawn.
 func (s State) compareShards(other State) int {
-	order := cmp.Compare(s.ServedShardCount, other.ServedShardCount)
-	if s.ServedShardsDigest == "" || other.ServedShardsDigest == "" {
-		return order
-	}
-	return cmp.Or(order, cmp.Compare(s.ServedShardsDigest, other.ServedShardsDigest))
+	return cmp.Or(cmp.Compare(s.ServedShardCount, other.ServedShardCount), cmp.Compare(s.ServedShardsDigest, other.ServedShardsDigest))
 }
 
 // findCause returns what other can serve, and own cannot.
@@ -90,7 +80,7 @@ func (own OwnState) findCause(other State) Cause {
 	case !other.IsReady || other.Occupancy > maxAlternateOccupancy:
 	case other.compareShards(own.State) > 0:
 		return CauseLedger
-	case own.LacksKeys, own.HasKeyFetchFailed && !own.hasSameKeys(other) && other.KeysAge < own.KeysAge && other.compareShards(own.State) == 0:
+	case own.LacksKeys, own.HasKeyFetchFailed && own.KeysDigest != other.KeysDigest && other.KeysAge < own.KeysAge && other.compareShards(own.State) == 0:
 		return CauseLoginKeys
 	}
 	return NoCause

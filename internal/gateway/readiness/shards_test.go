@@ -34,7 +34,6 @@ func TestOneOfTwoGatewaysWithHalfOfTheShardsWithdraws(t *testing.T) {
 	testutil.RequireEqual(t, "withdrawals with the same shards", countWithdrawals(lower, lower), 0)
 	testutil.RequireEqual(t, "withdrawals with the same shards and old keys", countWithdrawals(addOldKeys(lower), lower), 1)
 	testutil.RequireEqual(t, "withdrawals without any shard", countWithdrawals(buildStateWithShards(), buildStateWithShards()), 0)
-	testutil.RequireEqual(t, "withdrawals beside a host of release 0.4", countWithdrawals(lower, buildState(2)), 0)
 	for _, single := range []OwnState{buildStateWithShards(0), buildStateWithShards(1), buildStateWithShards(2), buildStateWithShards(3)} {
 		testutil.RequireEqual(t, "cause with fewer shards", single.findCause(lower.State), CauseLedger)
 		testutil.RequireEqual(t, "cause with more shards", lower.findCause(single.State), NoCause)

@@ -29,7 +29,7 @@ const (
 // Delivery is what a gateway sends of one title.
 type Delivery struct {
 	op.Delivery
-	// Reporter is the latest account to report the title, for a TitleFilter. It is not stored. A gateway of 0.3.0 sends none.
+	// Reporter is the latest account to report the title, for a TitleFilter. It is not stored.
 	Reporter payword.AccountID `json:",omitzero"`
 }
 

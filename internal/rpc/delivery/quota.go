@@ -50,7 +50,7 @@ func (f *TitleFilter) ClearExcessTitles(deliveries []Delivery, now time.Time) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for index, delivery := range deliveries {
-		if delivery.Reporter != (payword.AccountID{}) && !f.quota.admitTitle(delivery.Reporter, delivery.Title, now) {
+		if !f.quota.admitTitle(delivery.Reporter, delivery.Title, now) {
 			deliveries[index].Title = ""
 		}
 	}

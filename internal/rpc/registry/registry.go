@@ -41,7 +41,7 @@ type Host struct {
 	Name string `json:"name"`
 	// AdminAddress identifies the host.
 	AdminAddress string `json:"admin_address"`
-	// Address is where the host accepts viewers. A host of release 0.3 sends none, and reads no Notice.
+	// Address is where the host accepts viewers.
 	Address         string `json:"address,omitempty"`
 	Zone            string `json:"zone,omitempty"`
 	StartedAtMillis int64  `json:"started_at_ms,omitempty"`
@@ -99,9 +99,7 @@ func (t *Table) ServeHeartbeats(ctx context.Context, connection net.Conn, id uin
 		if line.Order != "" {
 			broker.ReceiveOrder(line.Order)
 		}
-		if line.Address != "" {
-			startNotices()
-		}
+		startNotices()
 	}
 }
 

@@ -10,13 +10,19 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 )
 
+type emptyBroker struct{}
+
+func (emptyBroker) ReceiveOrder(string) {}
+
+func (emptyBroker) BuildNotice() Notice { return Notice{} }
+
 func sendHeartbeat(t *testing.T, table *Table, id uint16, host Host) {
 	near, far := net.Pipe()
 	go func() {
 		defer near.Close()
 		_ = json.NewEncoder(near).Encode(host) // The table shows whether it has arrived.
 	}()
-	table.ServeHeartbeats(t.Context(), far, id, nil)
+	table.ServeHeartbeats(t.Context(), far, id, emptyBroker{})
 }
 
 func TestHeartbeatsAreValidated(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/base/retry"
 	"github.com/novellastream/chunkpay/internal/rpc/coalesce"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
@@ -241,14 +240,11 @@ func (l *link) readPackets(reader io.Reader) error {
 		case wire.PacketWindowDivisor:
 			err = l.handleWindowDivisor(payload)
 		case wire.PacketMetadata:
-			metadata := new(wire.Metadata)
-			if err = codec.Decode(payload, metadata); err == nil {
-				l.handleMetadata(metadata)
-			}
+			err = l.handleMetadata(payload)
 		case wire.PacketRefusal:
 			err = fmt.Errorf("broker refused the connection: %q", payload)
 		default:
-			err = fmt.Errorf("broker sent a packet of unknown kind %d", kind)
+			// A later release has added the kind.
 		}
 		if err != nil {
 			return err
@@ -258,7 +254,7 @@ func (l *link) readPackets(reader io.Reader) error {
 
 func (l *link) handleLeadership(payload []byte) error {
 	r, shardCount := l.router, len(l.claims)
-	if len(payload) != shardCount {
+	if len(payload) < shardCount {
 		return fmt.Errorf("broker reports its leadership in %d bytes, expected 1 for each of %d shards", len(payload), shardCount)
 	}
 	if now := time.Now(); l.updateClaims(payload, now) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 )
@@ -63,11 +64,18 @@ func (r *Router) selectMetadata() (selected *wire.Metadata) {
 	return selected
 }
 
-func (l *link) handleMetadata(metadata *wire.Metadata) {
+// handleMetadata ignores the fields that a later release has appended to payload.
+func (l *link) handleMetadata(payload []byte) error {
+	metadata, decoder := new(wire.Metadata), codec.NewDecoder(payload)
+	metadata.Transcode(&decoder)
+	if err := decoder.Err(); err != nil {
+		return err
+	}
 	l.router.mutex.Lock()
 	l.metadata = metadata
 	l.router.mutex.Unlock()
 	l.router.updateMetadata()
+	return nil
 }
 
 func (r *Router) pollMetadata() {

@@ -38,8 +38,8 @@ type fakeBroker struct {
 	executedIDs []uint32
 	// isTrackerPending is true until the broker has offered the tracker that a hello asked for.
 	isTrackerPending bool
-	// generation follows the claim. It is empty for a broker of release 0.4.0.
-	generation []byte
+	// laterFields follow the claims, as from a broker of a later release.
+	laterFields []byte
 }
 
 func (f *fakeBroker) update(change func()) {
@@ -78,7 +78,7 @@ func (f *fakeBroker) sendLeadershipLocked() {
 	if f.claiming {
 		serving[0] = map[bool]byte{false: wire.ClaimElected, true: wire.ClaimHandedOver}[f.isHandover]
 	}
-	f.sendLocked(wire.AppendPacket(nil, wire.PacketLeadership, append(serving, f.generation...)))
+	f.sendLocked(wire.AppendPacket(nil, wire.PacketLeadership, append(serving, f.laterFields...)))
 }
 
 func (f *fakeBroker) dial() (net.Conn, error) {
@@ -312,6 +312,23 @@ func TestLostConnectionIsUnknownAndKeepsMetadata(t *testing.T) {
 		f.expectReply(1, protocol.CodeUnknown, 0)
 		if metadata := f.router.Metadata(); metadata == nil || metadata.Revision != 5 || f.router.CountServedShards() != 0 {
 			f.Errorf("router has metadata %+v and %d served shards, expected revision 5 and none", metadata, f.router.CountServedShards())
+		}
+	})
+}
+
+func TestAdditionsOfALaterBrokerAreIgnored(t *testing.T) {
+	runWithRouter(t, Options{}, func(f *fixture) {
+		metadata := wire.Metadata{Revision: 5, Directory: protocol.Directory{Version: protocol.Version}}
+		f.first.update(func() {
+			f.first.laterFields = []byte("later")
+			f.first.sendLocked(wire.AppendPacket(nil, 200, f.first.laterFields))
+			f.first.sendLeadershipLocked()
+			f.first.sendLocked(wire.AppendPacket(nil, wire.PacketMetadata, append(codec.Append(nil, &metadata), f.first.laterFields...)))
+		})
+		f.send(1)
+		f.expectReply(1, protocol.CodeOK, 0)
+		if received := f.router.Metadata(); received == nil || received.Revision != metadata.Revision {
+			f.Errorf("router has metadata %+v, expected revision %d", received, metadata.Revision)
 		}
 	})
 }

@@ -32,7 +32,7 @@ const (
 	PacketHello PacketKind = iota + 1
 	// PacketRefusal ends a connection. Its payload is the cause, as text.
 	PacketRefusal
-	// PacketPing asks for a PacketLeadership. Its payload is empty, or PingWithdrawn, which release 0.4.0 ignores.
+	// PacketPing asks for a PacketLeadership. Its payload is empty, or PingWithdrawn.
 	PacketPing
 	// PacketLeadership has one byte per shard: ClaimElected or ClaimHandedOver if the broker
 	// serves the shard, otherwise 0. A broker sends it after every change.
@@ -52,11 +52,9 @@ const (
 	PacketTracker
 	// PacketUrgentTracker is a PacketTracker whose replies do not wait for the batch window.
 	PacketUrgentTracker
-	// The next kind belonged to release 0.3.0, and must stay unused.
-	_
 )
 
-// Claims of a PacketLeadership. Release 0.3 sends only the first, and treats both alike.
+// Claims of a PacketLeadership.
 const (
 	ClaimElected byte = iota + 1
 	// ClaimHandedOver says that the previous leader was running, and will answer its batches.

@@ -16,7 +16,7 @@ const (
 
 // The methods of ControlProtocol that gateways may call. Any broker answers, with a ControlAnswer.
 const (
-	// MethodReadAgreedTime takes an empty struct, and returns the time.Time on which a majority of the brokers agree. Release 0.4 lacks it.
+	// MethodReadAgreedTime takes an empty struct, and returns the time.Time on which a majority of the brokers agree.
 	MethodReadAgreedTime = "ReadAgreedTime"
 	// MethodReadStatement takes a StatementQuery, and returns the owner's view of a history.Statement.
 	MethodReadStatement = "ReadStatement"
