@@ -82,7 +82,7 @@ type pairAlignment struct {
 	// outgoing belongs to payer, and incoming to payee.
 	outgoing, incoming *counterpart
 	// finalIndexes has the chains whose itemClosed was in the outbox of payee.
-	finalIndexes map[payword.ChainID]uint32
+	finalIndexes map[payword.ChainID]uint16
 	// pendingValue and pendingTokenCount sum the credited tokens of the chains that are open at the payer.
 	pendingValue      ClassAmounts
 	pendingTokenCount int64
@@ -113,10 +113,10 @@ func (p *pairAlignment) identifyChain(generation uint16, sequence uint64) paywor
 
 // takeOutbox empties the outbox of the payee into finalIndexes, and returns its items of kind itemSealed.
 func (p *pairAlignment) takeOutbox() (seals []settlementItem) {
-	p.finalIndexes = map[payword.ChainID]uint32{}
+	p.finalIndexes = map[payword.ChainID]uint16{}
 	for _, item := range p.incoming.outbox {
 		if item.kind == itemClosed {
-			p.finalIndexes[p.identifyChain(item.generation, item.sequence)] = item.value
+			p.finalIndexes[p.identifyChain(item.generation, item.sequence)] = uint16(item.value)
 		} else if item.kind == itemSealed {
 			seals = append(seals, item)
 		}
@@ -131,7 +131,7 @@ func (p *pairAlignment) alignEscrow(chain payword.ChainID, record *escrowRecord)
 	received := p.incoming.ensureReceived(chain.Generation)
 	mark := received.marks.readChain(chain.Sequence)
 	if mark == closedMark || chain.Sequence < received.sealed {
-		return p.queueSettlement(chain, uint16(min(p.finalIndexes[chain], uint32(record.length))))
+		return p.queueSettlement(chain, min(p.findFinalIndex(chain, received), record.length))
 	}
 	// Disks that have served after a rollback can have credited a longer chain with the same ID.
 	if mark > record.length {
@@ -147,6 +147,14 @@ func (p *pairAlignment) alignEscrow(chain payword.ChainID, record *escrowRecord)
 		fingerprint: hashEscrowTerms(p.payer.accounts.readRow(record.payerIndex).key, record),
 	}
 	return mark
+}
+
+// findFinalIndex returns the index at which the payee's shard has closed chain, or 0 if it no longer knows that.
+func (p *pairAlignment) findFinalIndex(chain payword.ChainID, received *receivedChains) uint16 {
+	if retained := received.marks.readClosedIndex(chain.Sequence); retained.IsKnown {
+		return retained.Value
+	}
+	return p.finalIndexes[chain]
 }
 
 // queueSettlement returns the number of tokens that the payer will be charged for chain.

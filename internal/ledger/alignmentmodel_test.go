@@ -181,6 +181,7 @@ func runRestoreModel(t *testing.T, seed uint64, omitsFingerprints bool, counts *
 		m.checkRestore()
 		m.runSteps(40)
 		m.checkAudit()
+		m.checkEqual("write-off of a restore that loses nothing", m.forkBranch(m.encodeShards()).restoreShards(), int64(0))
 	}
 	for _, chain := range m.chains {
 		m.submitChain(chain, chain.Length, random.IntN(2) == 0)

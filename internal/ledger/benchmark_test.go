@@ -238,3 +238,27 @@ func BenchmarkSnapshot(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkAlignShards restores two shards of the peak's size. Each further shard has a goroutine of its own.
+func BenchmarkAlignShards(b *testing.B) {
+	g := newLoadGenerator(b, benchmarkAccountCount, benchmarkViewerCount)
+	for round := range 1750 {
+		g.openBatch(uint16(round%2), 1000)
+	}
+	for b.Loop() {
+		g.startRestoredGeneration(g.findNextGeneration(), RestoreID{1}, 1)
+	}
+	b.ReportMetric(float64(g.shards[0].survivors.rows.rowCount), "survivors/shard")
+}
+
+// BenchmarkConflictsWithSurvivor measures the lookup that a chain from before a restore needs at the leader, and again in Apply.
+func BenchmarkConflictsWithSurvivor(b *testing.B) {
+	g := newLoadGenerator(b, benchmarkViewerCount, benchmarkViewerCount)
+	for range 875 {
+		g.openBatch(0, 1000)
+	}
+	g.startRestoredGeneration(1, RestoreID{1}, 1)
+	for chains := g.openChains[1]; b.Loop(); {
+		g.shards[1].ConflictsWithSurvivor(&chains[g.random.IntN(len(chains))])
+	}
+}

@@ -161,15 +161,36 @@ func TestRestoreClosesAChainWhoseSealOnlyThePayerHas(t *testing.T) {
 }
 
 func TestRestoreRepeatsSettlementThatThePayerLacks(t *testing.T) {
-	c, directory := newFundedCluster(t)
-	terms, _ := c.openChain(testPayer, testPayee)
-	c.backUp(directory)
-	c.redeemChain(terms, 7, true)
-	c.fetchOneShard(directory, 1)
+	for name, test := range map[string]struct {
+		isAcknowledged bool
+		// elapsed is the serving time of the payee's shard after the final redemption.
+		elapsed                        time.Duration
+		expectedPaid, expectedWriteOff int64
+	}{
+		"index in the outbox": {false, 2 * protocol.ClosedIndexRetention, 700, 0},
+		"retained index":      {true, protocol.ClosedIndexRetention, 700, 0},
+		"forgotten index":     {true, 2 * protocol.ClosedIndexRetention, 0, 700},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, directory := newFundedCluster(t)
+			c.upgradeToLatest()
+			terms, _ := c.openChain(testPayer, testPayee)
+			c.backUp(directory)
+			c.redeemChain(terms, 7, true)
+			if test.isAcknowledged {
+				c.deliverSettlement(1, 0)
+			}
+			for range test.elapsed / ledger.MaxTick {
+				c.applyBatch(1, func(b *ledger.Batch) { b.Append(&op.Tick{Elapsed: ledger.MaxTick}) })
+			}
+			c.fetchOneShard(directory, 1)
 
-	testutil.RequireEqual(t, "write-off", c.restore(directory, RestoreOptions{}).WriteOff, 0)
-	c.deliverAllSettlement()
-	testutil.RequireEqual(t, "payer's balance", c.getBalance(testPayer), protocol.Balance{Cash: payerFunds - 700})
+			testutil.RequireEqual(t, "write-off", c.restore(directory, RestoreOptions{}).WriteOff, test.expectedWriteOff)
+			c.deliverAllSettlement()
+			testutil.RequireEqual(t, "payer's balance", c.getBalance(testPayer), protocol.Balance{Cash: payerFunds - test.expectedPaid})
+			c.expectExactConservation()
+		})
+	}
 }
 
 func TestRestoreClaimsTheReferenceOfEveryDeposit(t *testing.T) {
