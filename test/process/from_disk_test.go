@@ -84,9 +84,15 @@ func TestLastDiskIsRestoredWithoutABackup(t *testing.T) {
 	disk := h.moveDisks()(1)
 	files := describeFiles(t, disk)
 	h.requireOutput("backup --archive "+t.TempDir()+" --from-disk "+disk, true, "Shard 3 has a minority of its disks")
-	extract := exec.CommandContext(h.ctx, "tar", "-x", "-C", exported)
-	extract.Stdin = bytes.NewReader(testutil.Must(exec.CommandContext(h.ctx, clustertest.BuildExecutable(t), "export-disk", disk).Output()))
-	testutil.RequireNoError(t, extract.Run())
+	stream := testutil.Must(exec.CommandContext(h.ctx, clustertest.BuildExecutable(t), "export-disk", disk).Output())
+	extract := func(input []byte) error {
+		command := exec.CommandContext(h.ctx, "tar", "-x", "-C", exported)
+		command.Stdin = bytes.NewReader(input)
+		return command.Run()
+	}
+	_ = extract(stream[:len(stream)/2]) // It fails unless the stream ends between two files.
+	h.requireOutput("backup --from-disk "+exported, false, "is an incomplete copy")
+	testutil.RequireNoError(t, extract(stream))
 	testutil.RequireEqual(t, "the disk is unchanged", maps.Equal(files, describeFiles(t, disk)), true)
 
 	// An import can be repeated.

@@ -4,10 +4,14 @@ import (
 	"context"
 	"crypto/rand"
 	"regexp"
+	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -42,10 +46,12 @@ func (p *production) restoreUnderPayments(steps []string) {
 	defer traffic.Wait()
 	defer stop()
 	var deposits, payments []sentWrite
+	var billing atomic.Pointer[adminclient.Client]
+	billing.Store(p.admin)
 	traffic.Go(func() {
 		deposits = sendWrites(ctx, func(write *sentWrite) bool {
 			write.deposit = admin.Deposit{Account: "during-the-restore", Amount: 1, Class: payword.Cash, Reference: rand.Text()}
-			results, err := p.admin.Deposit(ctx, []admin.Deposit{write.deposit})
+			results, err := billing.Load().Deposit(ctx, []admin.Deposit{write.deposit})
 			return err == nil && results[0].Err() == nil
 		})
 	})
@@ -67,6 +73,8 @@ func (p *production) restoreUnderPayments(steps []string) {
 	output := p.runScript(steps[:3]...)
 	restoredAt := time.Now()
 	p.runScript(steps[3:]...)
+	p.followRestore()
+	billing.Store(p.admin)
 	cashAfterRestore := p.readBalance(payee).Cash
 	p.waitUntil("the payments have resumed", func() bool { return p.readBalance(payee).Cash > cashAfterRestore })
 	stop()
@@ -96,4 +104,25 @@ func (p *production) restoreUnderPayments(steps []string) {
 	if cash := p.readBalance(payee).Cash; cash < survivorCount*earning || cash > int64(len(payments))*earning {
 		t.Errorf("the payee has %d, expected the earnings of %d to %d tokens", cash, survivorCount, len(payments))
 	}
+}
+
+// restoreFromSurvivingDisks destroys two of the four disks, and the archive, and runs the steps of the restore with an import.
+func (p *production) restoreFromSurvivingDisks(steps []string) {
+	t := p.harness.t
+	_, importSteps := readSection(t, "backup-and-restore.md", "### Import the surviving disks")
+	p.payAndImport()
+	// The audit returns once every replica has those writes.
+	p.requireAcknowledgedBalances()
+	p.controlService("vault", "kill")
+	for _, host := range []string{"db1", "db2"} {
+		p.controlService(host, "kill")
+		p.runScript("ssh root@" + host + " 'rm -r /var/lib/chunkpay/data/*'")
+	}
+	p.runScript("ssh root@vault rm -r /var/lib/chunkpay/archive")
+	output := p.runScript(slices.Concat(steps[:1], importSteps, steps[1:])...)
+	for _, expected := range []string{"has a majority of its disks", "has a minority of its disks"} {
+		testutil.RequireEqual(t, "presence of "+expected, strings.Contains(output, expected), true)
+	}
+	p.followRestore()
+	p.payAndImport()
 }

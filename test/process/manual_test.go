@@ -206,11 +206,15 @@ func TestProceduresOfTheManual(t *testing.T) {
 	// A planned restore stops the payments, and then the backup.
 	_, steps := readSection(t, "backup-and-restore.md", "## Restore")
 	p.runScript(append([]string{"ssh root@vault systemctl stop chunkpay-backup"}, steps...)...)
+	p.followRestore()
 	p.requireAcknowledgedBalances()
 
 	p.runUnderPayments(p.replaceLeakedKey)
 	p.requireAcknowledgedBalances()
 
 	p.restoreUnderPayments(steps)
+	p.requireAcknowledgedBalances()
+
+	p.restoreFromSurvivingDisks(steps)
 	p.requireAcknowledgedBalances()
 }

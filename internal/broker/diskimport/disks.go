@@ -65,7 +65,7 @@ func lockDisk(directory string) (io.Closer, error) {
 	if err := localpath.Check(directory); err != nil {
 		return nil, err
 	}
-	if err := config.CheckRestoreFinished(directory); err != nil {
+	if err := errors.Join(config.CheckRestoreFinished(directory), checkExportFinished(directory)); err != nil {
 		return nil, err
 	}
 	return store.LockStopped(directory)

@@ -2,8 +2,11 @@ package diskimport
 
 import (
 	"archive/tar"
+	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -14,6 +17,27 @@ import (
 	"github.com/novellastream/chunkpay/internal/replica/store"
 )
 
+// A tar stream that ends early can look like the disk at an earlier time, which would then count towards a majority.
+// So an export starts and ends with a file, and both hold the same random text.
+const (
+	exportStartName = "export-start"
+	exportEndName   = "export-end"
+)
+
+// checkExportFinished fails if directory holds a part of the output of Export.
+func checkExportFinished(directory string) error {
+	start, err := os.ReadFile(filepath.Join(directory, exportStartName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if end, err := os.ReadFile(filepath.Join(directory, exportEndName)); err != nil || !bytes.Equal(start, end) {
+		return fmt.Errorf("%s is an incomplete copy; run `chunkpay export-disk` again", directory)
+	}
+	return nil
+}
+
 // Export writes what an import reads of the stopped broker's directory, as a tar stream. It omits the
 // files of the feed, the history and the references that were last written before since.
 func Export(ctx context.Context, directory string, since time.Time, output io.Writer) error {
@@ -23,6 +47,10 @@ func Export(ctx context.Context, directory string, since time.Time, output io.Wr
 	}
 	defer lock.Close()
 	e := exporter{directory, tar.NewWriter(output)}
+	marker := rand.Text()
+	if err := e.writeText(exportStartName, marker); err != nil {
+		return err
+	}
 	for _, name := range store.ListLogDirectories() {
 		if err := e.writeFiles(ctx, filepath.Join(directory, name), time.Time{}); err != nil {
 			return err
@@ -37,12 +65,20 @@ func Export(ctx context.Context, directory string, since time.Time, output io.Wr
 			return err
 		}
 	}
-	return e.writer.Close()
+	return errors.Join(e.writeText(exportEndName, marker), e.writer.Close())
 }
 
 type exporter struct {
 	directory string
 	writer    *tar.Writer
+}
+
+func (e exporter) writeText(name, text string) error {
+	if err := e.writer.WriteHeader(&tar.Header{Name: name, Size: int64(len(text)), Mode: 0o600, ModTime: time.Now()}); err != nil {
+		return err
+	}
+	_, err := io.WriteString(e.writer, text)
+	return err
 }
 
 // writeFiles writes the regular files in the directory at path.
