@@ -90,7 +90,12 @@ export class Cluster {
 
   /** Runs a command with --json and returns its result. */
   async run(...commandArguments) {
-    const { stdout } = await runProgram(EXECUTABLE, [...commandArguments, "--dir", this.directory, "--json"]);
+    const running = runProgram(EXECUTABLE, [...commandArguments, "--dir", this.directory, "--json"]);
+    const { stdout } = await running.catch((error) => {
+      // `balance` fails for an uploader that has earned nothing yet, but still prints its empty account.
+      if (error.stdout?.includes('"exists": false')) return error;
+      throw error;
+    });
     return JSON.parse(stdout);
   }
 
