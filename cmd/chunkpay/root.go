@@ -57,7 +57,7 @@ func newRootCommand() *cobra.Command {
 }
 
 // releaseVersion is also that of the npm package and of the Helm chart.
-const releaseVersion = "0.5.0"
+const releaseVersion = "0.6.0"
 
 // readVersion returns releaseVersion with the commit, if the build recorded one.
 func readVersion() string {
