@@ -45,8 +45,8 @@ func TestKnownIssuesAreTheExpectedFailures(t *testing.T) {
 
 func TestContinuousIntegrationRunsTheOptionalHistoryTests(t *testing.T) {
 	for _, name := range []string{"TestCampaign", "TestRestoreOfUnevenArchives", "TestPlantedBugsAreCaught"} {
-		if !strings.Contains(readFile(".ci/run"), name) {
-			t.Errorf(".ci/run does not run %s", name)
+		if !strings.Contains(readFile(".ci/steps.sh"), name) {
+			t.Errorf(".ci/steps.sh does not run %s", name)
 		}
 	}
 }

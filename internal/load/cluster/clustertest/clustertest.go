@@ -57,10 +57,18 @@ func runCommand(directory, name string, arguments ...string) error {
 	return nil
 }
 
+func skipIfShort(t testing.TB) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("-short omits the tests that build chunkpay")
+	}
+}
+
 // BuildExecutable returns the path of the chunkpay binary. The binary has the
 // race detector if the test has it.
 func BuildExecutable(t testing.TB) string {
 	t.Helper()
+	skipIfShort(t)
 	path, err := buildExecutable()
 	if err != nil {
 		t.Fatal(err)

@@ -16,6 +16,7 @@ const PreviousRelease = "a9407ab8"
 // from the repository's history.
 func BuildRelease(t testing.TB) string {
 	t.Helper()
+	skipIfShort(t)
 	path, err := buildOnce("release-"+PreviousRelease, func(moduleDirectory, outputDirectory string) error {
 		if _, err := exec.LookPath(filepath.Join(outputDirectory, "chunkpay")); err == nil {
 			return nil
