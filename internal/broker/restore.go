@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -77,17 +78,18 @@ func FormatRestored(cluster *config.Cluster, restore config.Restore, shards []*h
 				hosted.Store(int(group), true)
 				return snapshots[group]
 			})
+			if err != nil {
+				return err
+			}
 			index := shardstate.NewIndex(directory, slog.Default())
+			var copies errgroup.Group
+			copies.SetLimit(max(1, runtime.GOMAXPROCS(0)/len(cluster.Broker.Founders)))
 			for id, state := range shards {
-				if _, isHosted := hosted.Load(id); isHosted && err == nil {
-					err = errors.Join(stores[id].CopyTo(shardstate.LocateHistory(directory, uint16(id)), state.GetCatalog()),
-						spills[id].CopyTo(shardstate.LocateSpills(directory, uint16(id)), state.Ledger.ListSpills()))
-					if err == nil {
-						err = indexSpills(index, directory, uint16(id), state.Ledger)
-					}
+				if _, isHosted := hosted.Load(id); isHosted {
+					copies.Go(func() error { return copyShardFiles(directory, index, uint16(id), state, stores[id], spills[id]) })
 				}
 			}
-			if err = errors.Join(err, index.Close()); err != nil {
+			if err := errors.Join(copies.Wait(), index.Close()); err != nil {
 				return err
 			}
 			return errors.Join(moveContent(staging, directory), durable.WriteFile(filepath.Join(directory, restoreIDName), []byte(restore.ID)))
@@ -103,6 +105,17 @@ func FormatRestored(cluster *config.Cluster, restore config.Restore, shards []*h
 		return errors.Join(err, errors.New("the restored disks are not all complete"))
 	}
 	return nil
+}
+
+// copyShardFiles copies the history and the spills of shard into dataDirectory, and adds the spills to index.
+func copyShardFiles(dataDirectory string, index *references.Index, shard uint16, state *history.Recorder, store history.Store, spills references.Store) error {
+	if err := store.CopyTo(shardstate.LocateHistory(dataDirectory, shard), state.GetCatalog()); err != nil {
+		return err
+	}
+	if err := spills.CopyTo(shardstate.LocateSpills(dataDirectory, shard), state.Ledger.ListSpills()); err != nil {
+		return err
+	}
+	return indexSpills(index, dataDirectory, shard, state.Ledger)
 }
 
 // restoreIDName is the file in which a complete restored disk has its config.Restore.ID.

@@ -157,7 +157,7 @@ func (r *Restored) checkDamage(replayers []*replayer, isAccepted bool) error {
 		})
 		shard.adoptArchivedSegments()
 		for _, segment := range shard.recorder.GetCatalog().Closed {
-			_, err := s.store.Read(segment)
+			_, err := s.store.ReadVerified(segment)
 			historyErr = errors.Join(historyErr, err)
 		}
 		mutex.Lock()

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -96,6 +97,22 @@ func DecodeFile(data []byte) (segment Segment, records []Record, err error) {
 	return file.segment, records, err
 }
 
+// verifyFile checks every checksum of data, which must hold the segment expected. It decodes no record.
+func verifyFile(expected Segment, data []byte) error {
+	file, err := newFileReader(bytes.NewReader(data), int64(len(data)))
+	for bucket := uint64(0); err == nil && bucket < file.bucketCount; bucket++ {
+		_, err = file.readBucket(bucket)
+	}
+	return cmp.Or(err, checkSegment(file.segment, expected))
+}
+
+func checkSegment(actual, expected Segment) error {
+	if actual != expected {
+		return fmt.Errorf("it holds the segment %s", actual.FormatName())
+	}
+	return nil
+}
+
 type fileReader struct {
 	fileHeader
 	input io.ReaderAt
@@ -126,7 +143,8 @@ func (f *fileReader) readRange(start, end uint64) ([]byte, error) {
 	return data, err
 }
 
-func (f *fileReader) appendBucket(records []Record, bucket uint64) ([]Record, error) {
+// readBucket returns the encoded records of bucket, whose checksum it verifies.
+func (f *fileReader) readBucket(bucket uint64) ([]byte, error) {
 	start := uint64(headerSize) + offsetSize*bucket
 	data, err := f.readRange(start, start+2*offsetSize)
 	if err == nil {
@@ -135,12 +153,24 @@ func (f *fileReader) appendBucket(records []Record, bucket uint64) ([]Record, er
 	if err == nil {
 		data, err = verifyChecksum(data, bucket)
 	}
-	for c := codec.NewDecoder(data); err == nil && len(c.Buffer()) > 0; err = c.Err() {
+	if err != nil {
+		return nil, fmt.Errorf("bucket %d: %w", bucket, err)
+	}
+	return data, nil
+}
+
+func (f *fileReader) appendBucket(records []Record, bucket uint64) ([]Record, error) {
+	data, err := f.readBucket(bucket)
+	if err != nil {
+		return nil, err
+	}
+	c := codec.NewDecoder(data)
+	for c.Err() == nil && len(c.Buffer()) > 0 {
 		records = append(records, Record{})
 		records[len(records)-1].Transcode(&c)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("bucket %d: %w", bucket, err)
+	if c.Err() != nil {
+		return nil, fmt.Errorf("bucket %d: %w", bucket, c.Err())
 	}
 	return records, nil
 }

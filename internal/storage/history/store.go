@@ -84,13 +84,20 @@ func (s Store) Install(segment Segment, data []byte, erasures []Erasure) error {
 	return s.Write(segment, records, erasures)
 }
 
-// CopyTo writes the intact files of catalog to destination.
+// CopyTo writes the intact files of catalog to destination, without the notes that its erasures remove. A restore
+// copies months of history, so only a file that still has such a note is decoded.
 func (s Store) CopyTo(destination Store, catalog Catalog) error {
+	pending, _ := s.findPendingErasures(catalog.Erasures)
 	for _, segment := range catalog.Closed {
-		if records, err := s.Read(segment); err == nil {
-			if err := destination.Write(segment, records, catalog.Erasures); err != nil {
-				return err
-			}
+		data, err := s.ReadVerified(segment)
+		if err != nil {
+			continue
+		}
+		if err := destination.replaceFile(destination.GetPath(segment), data); err != nil {
+			return err
+		}
+		if err := destination.eraseInFile(segment, pending); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -98,10 +105,7 @@ func (s Store) CopyTo(destination Store, catalog Catalog) error {
 
 func decodeSegment(expected Segment, data []byte) ([]Record, error) {
 	segment, records, err := DecodeFile(data)
-	if err == nil && segment != expected {
-		err = fmt.Errorf("it holds the segment %s", segment.FormatName())
-	}
-	return records, err
+	return records, cmp.Or(err, checkSegment(segment, expected))
 }
 
 // describeFailure names the file of segment and what is lost with it.
@@ -119,6 +123,15 @@ func (s Store) Read(segment Segment) (records []Record, err error) {
 		records, err = decodeSegment(segment, data)
 	}
 	return records, s.describeFailure(segment, err)
+}
+
+// ReadVerified verifies the checksums of the file of segment, and returns its content.
+func (s Store) ReadVerified(segment Segment) (data []byte, err error) {
+	data, err = os.ReadFile(s.GetPath(segment))
+	if err == nil {
+		err = verifyFile(segment, data)
+	}
+	return data, s.describeFailure(segment, err)
 }
 
 // FindRecord returns the record of account in the file of segment, or nil.
