@@ -34,29 +34,24 @@ func (r *redeemer) recordCreditedIndex(claim *claim, index uint16) {
 	}
 }
 
-// dropRefusedTokens gives up the tokens of a claim that the ledger has refused permanently with code, as far as
-// they are above finalIndex, or else unacknowledged. The result is for Handlers.Refused, or is nil.
-func (r *redeemer) dropRefusedTokens(claim *claim, code Code, finalIndex protocol.OptionalIndex) *Error {
-	unredeemedCount := claim.countUnredeemed()
-	claim.acknowledgedIndex += uint16(unredeemedCount)
-	tokenCount := unredeemedCount
-	if finalIndex.IsKnown {
-		// This includes acknowledged tokens whose credit a restore has lost.
-		tokenCount = int(claim.acknowledgedIndex - finalIndex.Value)
-	}
+// dropRefusedTokens gives up the unredeemed tokens of a claim that the ledger has refused permanently with
+// code. hasIndex is set if it has stated the chain's final index. The result is for Handlers.Refused, or is nil.
+func (r *redeemer) dropRefusedTokens(claim *claim, code Code, hasIndex bool) *Error {
+	tokenCount := claim.countUnredeemed()
+	claim.acknowledgedIndex += uint16(tokenCount)
 	if claim.source == SourcePayer {
 		// After a restore, the payer's shard may have charged tokens that the payee's has lost.
-		if finalIndex.IsKnown && code == CodeAlreadyFinal && !claim.isStored {
+		if hasIndex && code == CodeAlreadyFinal && !claim.isStored {
 			r.env.stats.TokensPaid -= int64(tokenCount)
 			r.env.stats.CreditPaid -= int64(tokenCount) * int64(claim.redemption.Terms.Price)
 		}
 		return nil
 	}
-	r.unredeemedTokens -= unredeemedCount
+	r.unredeemedTokens -= tokenCount
 	if tokenCount == 0 {
 		return nil
 	}
-	if finalIndex.IsKnown || code == protocol.CodeBadTag || code == protocol.CodeBadToken {
+	if hasIndex || code == protocol.CodeBadTag || code == protocol.CodeBadToken {
 		credit := r.dropEarnings(claim, tokenCount, &r.lost, protocol.NewError(code))
 		return protocol.Errorf(code, "%d earned tokens worth %d micro-credits are lost: %s", tokenCount, credit, code.Description())
 	}

@@ -103,8 +103,8 @@ func TestRunningClientReportsALossAfterARestore(t *testing.T) {
 		pair.transferChunks(5)
 		requireError(t, uploader.Flush(t.Context()), ErrEarningsLost)
 		stats := uploader.Stats()
-		if stats.TokensLost != 25 || stats.TokensUnknown != 0 || stats.CreditEarned != 0 || stats.UnredeemedTokens != 0 {
-			t.Errorf("Stats() = %+v, expected 25 lost tokens and no earnings", stats)
+		if stats.TokensLost != 5 || stats.TokensUnknown != 0 || stats.UnredeemedTokens != 0 {
+			t.Errorf("Stats() = %+v, expected the 5 unacknowledged tokens as lost", stats)
 		}
 		// The payer's shard may have charged them.
 		pair.payer.Abandon()

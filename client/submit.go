@@ -105,11 +105,11 @@ func (r *redeemer) completeSubmission(sent *submission, result *protocol.RedeemR
 	}
 	creditedIndex := claim.findCreditedIndex(event.Index, result)
 	r.recordCreditedIndex(claim, creditedIndex.Value)
-	event.Acknowledged = (result.Code == CodeOK || result.Code == CodeAlreadyFinal) && claim.acknowledgedIndex >= event.Index
+	event.Acknowledged = (result.Code == CodeOK || result.Code == CodeAlreadyFinal) && creditedIndex.Value >= event.Index
 	event.Dropped = !event.Acknowledged
 	var loss *Error
 	if isRefused {
-		loss = r.dropRefusedTokens(claim, result.Code, creditedIndex)
+		loss = r.dropRefusedTokens(claim, result.Code, creditedIndex.IsKnown)
 	}
 	r.reportRedemption(event, loss)
 	claim.refusalCount = 0

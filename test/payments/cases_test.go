@@ -158,3 +158,48 @@ func TestLateCopyOfAFirstOpenOpensNothing(t *testing.T) {
 		testutil.RequireEqual(w.t, "count of first opens", len(w.tap.listOpens()), 1)
 	})
 }
+
+// The connection ends while the second copy is at the ledger, after the first has been answered.
+func TestRepeatedJoinOnAClosingConnectionReleasesNoChainInUse(t *testing.T) {
+	runTwoViewers(t, func(w *world, downloader, uploader *process) {
+		var join []byte
+		w.setFilter(func(frame virtualcluster.Frame) []time.Duration {
+			if hasMessage(frame, protocol.TypeJoin) {
+				join = frame.Data
+			}
+			return deliverOnce
+		})
+		p := w.joinPair(downloader)
+		// Outside a swarm, a join goes to the ledger at once.
+		testutil.RequireNoError(w.t, downloader.Announce(client.Announce{}))
+		w.runFor(2 * time.Second)
+		connection := downloader.viewer.dialer.GetLastConnection()
+		testutil.RequireNoError(w.t, connection.WriteFrame(join))
+		connection.Close()
+		w.runFor(40 * time.Second)
+		w.checkReleases()
+		p.payChunks(8)
+		p.deliverMessages()
+		w.flushRedemptions(uploader)
+		testutil.RequireEqual(w.t, "credit earned", uploader.Stats().CreditEarned, 720)
+	})
+}
+
+// The wallet has a receipt for all tokens, from before the restore.
+func TestReceiptThatARestoreHasLostIsNotAcknowledgedAgain(t *testing.T) {
+	runTwoViewers(t, func(w *world, downloader, uploader *process) {
+		p := w.joinPair(downloader)
+		var backups []virtualcluster.Backup
+		for range 2 {
+			p.payChunks(2)
+			p.deliverMessages()
+			w.flushRedemptions(uploader)
+			backups = append(backups, w.cluster.BackUp())
+		}
+		p.payer.Close()
+		uploader.closePage()
+		w.runFor(2 * time.Second)
+		w.restore(virtualcluster.Backup{w.cluster.BackUp()[0], backups[0][1]})
+		w.flushRedemptions(w.startProcess(uploader.viewer))
+	})
+}

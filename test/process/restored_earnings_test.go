@@ -24,6 +24,15 @@ func (h *harness) createAccountsOnTwoShards() (payer device, subject string) {
 	return payer, subject
 }
 
+// revealTokens starts a pair, and returns a payment for tokenCount tokens that its payee has not received.
+func (h *harness) revealTokens(payer, payee device, tokenCount int) (*client.Payer, *client.Payee, client.Payment) {
+	paying, earning := payer.NewPayer(client.Candidate{Handle: payee.Handle()}, nil), payee.NewPayee(payer.Account())
+	var commitments []*payword.Commitment
+	h.waitUntil("the chain is open", func() bool { commitments = paying.TakeCommitments(); return len(commitments) > 0 })
+	testutil.RequireNoError(h.t, earning.AcceptCommitment(commitments[0]))
+	return paying, earning, testutil.Must(paying.Pay(tokenCount * payword.ChunkSize))[0]
+}
+
 // The archive of one shard ends before a chain's redemption. The wallet still has the tokens, as that of a
 // page does which has closed before the reply.
 func TestWalletReportsTheOutcomeOfARestore(t *testing.T) {
@@ -45,11 +54,8 @@ func TestWalletReportsTheOutcomeOfARestore(t *testing.T) {
 			wallet := new(client.MemoryStore)
 			useWallet := func(settings *client.Config) { settings.Wallet = wallet }
 			payee := h.connectDevice(subject, 0, useWallet)
-			paying, earning := payer.NewPayer(client.Candidate{Handle: payee.Handle()}, nil), payee.NewPayee(payer.Account())
-			var commitments []*payword.Commitment
-			h.waitUntil("the chain is open", func() bool { commitments = paying.TakeCommitments(); return len(commitments) > 0 })
-			testutil.RequireNoError(t, earning.AcceptCommitment(commitments[0]))
-			testutil.Must(earning.AcceptPayment(testutil.Must(paying.Pay(tokenCount * payword.ChunkSize))[0]))
+			paying, earning, payment := h.revealTokens(payer, payee, tokenCount)
+			testutil.Must(earning.AcceptPayment(payment))
 			earning.Close()
 			paying.Close()
 			saved := wallet
@@ -89,19 +95,12 @@ func TestTokensThatARestoreHasKeptAreNotLost(t *testing.T) {
 	wallet := new(client.MemoryStore)
 	useWallet := func(settings *client.Config) { settings.Wallet = wallet }
 	payee := h.connectDevice(subject, 0, useWallet)
-	revealTokens := func(tokenCount int) (*client.Payer, *client.Payee, client.Payment) {
-		paying, earning := payer.NewPayer(client.Candidate{Handle: payee.Handle()}, nil), payee.NewPayee(payer.Account())
-		var commitments []*payword.Commitment
-		h.waitUntil("the chain is open", func() bool { commitments = paying.TakeCommitments(); return len(commitments) > 0 })
-		testutil.RequireNoError(t, earning.AcceptCommitment(commitments[0]))
-		return paying, earning, testutil.Must(paying.Pay(tokenCount * payword.ChunkSize))[0]
-	}
-	paying, keptPayee, keptPayment := revealTokens(5)
+	paying, keptPayee, keptPayment := h.revealTokens(payer, payee, 5)
 	paying.Abandon()
 	testutil.RequireNoError(t, payer.Flush(h.ctx))
 	keptEarnings := testutil.Must(h.admin.GetBalances(h.ctx, []string{subject}))[0].Earned
 	h.requireOutput("backup", true, "Archived")
-	_, earning, payment := revealTokens(3)
+	_, earning, payment := h.revealTokens(payer, payee, 3)
 	testutil.Must(earning.AcceptPayment(payment))
 	testutil.RequireNoError(t, payee.Flush(h.ctx))
 	h.applyToBrokers(h.Kill)

@@ -222,9 +222,10 @@ func TestRollingUpgradeFromTheReleaseFailsNoRequest(t *testing.T) {
 		testutil.RequireNoError(t, runExecutable(release, h.Config.Directory, line))
 	}
 	h.runSubtest("released viewers play and redeem", func(_ *testing.T, h *harness) { h.requirePaidUpload(connectedUploader, release) })
-	h.runSubtest("viewers of both releases share a swarm", func(_ *testing.T, h *harness) {
-		h.requirePaidUpload(h.startUploader(current), release)
-		h.requirePaidUpload(h.startReleasedUploader(release), current)
+	h.runSubtest("a released viewer redeems its wallet and purchases", func(_ *testing.T, h *harness) { h.requireReleasedPurchase(release) })
+	h.runSubtest("viewers of different releases play from the origin", func(_ *testing.T, h *harness) {
+		h.requireNoUpload(h.startUploader(current), release)
+		h.requireNoUpload(h.startUploader(release), current)
 	})
 }
 

@@ -36,10 +36,20 @@ type join struct {
 	peer      protocol.PeerID
 	requestID uint32
 	request   protocol.Join
+	// delivered belongs to the connection, and outlasts it.
+	delivered *joinID
 	// peers is the tracker's reply.
 	peers        protocol.Peers
 	attemptCount int
 }
+
+// joinID identifies a protocol.Join and all its copies.
+type joinID struct {
+	session  payword.SessionID
+	sequence uint32
+}
+
+func (j *join) getID() joinID { return joinID{j.request.Open.Session, j.request.Open.Sequence} }
 
 // joinTable holds the joins that await the ledger, by the ID of that request. Those requests
 // have gatewayTag, so no viewer can choose a conflicting ID.
@@ -58,7 +68,10 @@ func findJoin(request trackerclient.Request) *join {
 }
 
 func (t *joinTable) handleJoin(v *viewer, message protocol.RawMessage) *protocol.Error {
-	j := &join{state: joinSearching, account: v.account.ID, peer: v.peer, requestID: message.RequestID()}
+	if v.deliveredJoin == nil {
+		v.deliveredJoin = new(joinID)
+	}
+	j := &join{state: joinSearching, account: v.account.ID, peer: v.peer, requestID: message.RequestID(), delivered: v.deliveredJoin}
 	if refusal := message.Decode(&j.request); refusal != nil {
 		return refusal
 	}
@@ -138,10 +151,13 @@ func (t *joinTable) handleJoinOpened(reply protocol.RawMessage) {
 		t.failJoin(j, refusal)
 		return
 	}
-	// The viewer may be paying with chains that a later connection has opened, even if this one seems
-	// to be open. So the gateway releases those only at the viewer's request.
+	// The viewer may be paying with chains that another copy of the join has delivered, or that another connection
+	// has opened, even if this one seems to be open. So the gateway releases those only at the viewer's request.
 	isRecovered := assigned.Payer != j.peer
-	if j.request.Release || j.state == joinReleasing && !isRecovered {
+	if j.state != joinReleasing {
+		*j.delivered = j.getID()
+	}
+	if j.request.Release || !isRecovered && *j.delivered != j.getID() {
 		t.hub.releases.releaseCommitments(j.peer, assigned.Payees, assigned.Opened.Results)
 	}
 	if j.request.Release && isRecovered {

@@ -89,6 +89,8 @@ type viewer struct {
 	membership    trackerclient.Membership
 	signals       signalLog
 	deferredInput []byte
+	// deliveredJoin is nil before the first join, and then names the last one whose chains were sent.
+	deliveredJoin *joinID
 	// titleClaims is nil if the login allows every title.
 	titleClaims *auth.Claims
 }
