@@ -758,7 +758,7 @@ components:
               shard: {type: integer, format: int64}
               generation: {type: integer, format: int64}
               lost_after: {type: string, format: date-time}
-              resumed_at: {type: string, format: date-time}
+              resumed_at: {type: string, format: date-time, description: Absent until the restored shard has an entry whose time the brokers agree on.}
         compared_replica_count: {type: integer, format: int64}
     Totals:
       type: object

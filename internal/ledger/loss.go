@@ -10,8 +10,8 @@ import (
 type Loss struct {
 	Shard      uint16 `json:"shard"`
 	Generation uint16 `json:"generation"`
-	// LostAfter is the time of the last entry that survived, and ResumedAt that of
-	// the first new one. Both are zero for a loss before the shard's history.
+	// LostAfter is the time of the last entry that survived. ResumedAt is that of the first new one with
+	// an op.ConfirmTime, and zero until then. Both are zero for a loss before the shard's history.
 	LostAfter time.Time `json:"lost_after,omitzero"`
 	ResumedAt time.Time `json:"resumed_at,omitzero"`
 }

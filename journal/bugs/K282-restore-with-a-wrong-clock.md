@@ -15,3 +15,9 @@ The restore could repeat the last archived time, and the history take the end fr
 could then have equal entries, and so equal positions in the feed.
 
 **Tests.** `TestStatementShowsTheLossOfARestoreWithASlowClock` and `TestAuditPrintsNoEndOfALossBeforeItsStart` fail without the fix.
+
+## Ended in 0.6.0
+
+The restore's entries repeat the latest archived time, and have a random [writer ID](../decisions/writer-ids.md), which removes the objection above. The first leader whose clock the brokers agree on adds
+the operation `confirm_time`, and that entry ends the loss. Until then a statement's gap lasts to the present, and the audit prints no end.
+`TestLossOfARestoreEndsWithTheFirstConfirmedTime` covers clock errors from a year behind to a year ahead, and `TestBackupThatWasStoppedDuringARollbackKeepsItsWrites` covers real leaders.

@@ -54,3 +54,9 @@ A second upgrade of such disks regained the version. But the first upgrade has e
 ## Tests
 
 `TestBackupRefusesARolledBackCluster`, `TestStoppedBackupNoticesARollback`, `TestOutagesAndClockStepsAreNoRollback`, and `TestBackupThatWasStoppedDuringARollbackKeepsItsWrites` with real processes. The tester's script passes.
+
+## Ended in 0.6.0
+
+Each leader now logs a random ID, and the backup compares those and no times: see [writer IDs](../decisions/writer-ids.md). `backup --accept-data-loss` is gone.
+`TestStoppedBackupNoticesARollbackAtAnyVersionAndTime` and `TestRollbackIsReportedExactlyIfTheArchiveIsNoPrefix` replace the two expected failures.
+Entries that brokers of 0.5.0 or earlier wrote on both sides of a fork have no IDs, so the backup warns of a gap that starts among such entries.

@@ -149,9 +149,10 @@ func TestFinalRedemptionThatARestoreHasLostIsNotCredited(t *testing.T) {
 	})
 }
 
-// The restore ends the session, and the end of every run repeats its first open days later.
+// The restore ends the session, and the end of the run repeats its first open days later.
 func TestLateCopyOfAFirstOpenOpensNothing(t *testing.T) {
 	runTwoViewers(t, func(w *world, downloader, _ *process) {
+		w.forgetsSessions = true
 		w.joinPair(downloader)
 		w.restore(w.cluster.BackUp())
 		w.runFor(time.Minute)

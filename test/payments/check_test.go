@@ -3,6 +3,7 @@ package payments
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
@@ -29,9 +30,11 @@ const indexRetention = 5 * time.Minute
 func (w *world) reportViolation(invariant, format string, arguments ...any) {
 	if !w.violations[invariant] {
 		w.violations[invariant] = true
-		w.t.Errorf("violation of %q at %s: %s", invariant, time.Now().UTC().Format("15:04:05.000"), fmt.Sprintf(format, arguments...))
+		w.t.Errorf("violation of %q at %s: %s", invariant, formatNow(), fmt.Sprintf(format, arguments...))
 	}
 }
+
+func formatNow() string { return time.Now().UTC().Format("15:04:05.000") }
 
 // readServingClock requires w.mutex.
 func (w *world) readServingClock() time.Time { return time.Now().Add(w.skippedTime) }
@@ -72,6 +75,8 @@ type processRecord struct {
 	uncreditedCounts map[payword.ChainID]int64
 	// refusedCount is the number of unacknowledged tokens among them, which the client must report.
 	refusedCount int64
+	// refusals describes each refused redemption, for the message of a failure.
+	refusals []string
 }
 
 func newProcessRecord() processRecord {
@@ -142,6 +147,10 @@ func (w *world) recordRedemption(p *process, event client.RedeemEvent) {
 	creditedIndex, heldIndex := w.readLedger().getCreditedIndex(event.Terms), int64(event.Index)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if event.Code != client.CodeOK {
+		p.record.refusals = append(p.record.refusals, fmt.Sprintf("%s: %v for token %d of chain %v, which is credited up to %d",
+			formatNow(), event.Code, event.Index, event.Terms.Chain, creditedIndex))
+	}
 	if event.Acknowledged && creditedIndex < heldIndex {
 		w.reportViolation(invariantCredited, "%s takes %v for the credit of token %d of chain %v, which is credited up to %d",
 			p.name, event.Code, event.Index, event.Terms.Chain, creditedIndex)
@@ -152,7 +161,9 @@ func (w *world) recordRedemption(p *process, event client.RedeemEvent) {
 	}
 	if event.Source == client.SourceEarned {
 		chain := p.record.ensureEarned(event.Terms)
-		heldIndex, chain.statedIndex = max(heldIndex, chain.acceptedIndex), max(chain.statedIndex, creditedIndex)
+		chain.statedIndex = max(chain.statedIndex, creditedIndex)
+		// The process also counts the tokens that their payer has submitted, which a restore can lose.
+		heldIndex = max(heldIndex, chain.acceptedIndex, chain.statedIndex)
 		chain.isFinished = event.Final || event.Code != client.CodeOK
 		if event.Final && event.Code == client.CodeOK {
 			chain.finalIndex = creditedIndex
@@ -181,6 +192,7 @@ func (w *world) checkStats(p *process, view ledgerView) {
 	stats := p.Stats()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	violationCount := len(w.violations)
 	var uncreditedCount, minEarned, maxEarned, maxPaid int64
 	for _, count := range p.record.uncreditedCounts {
 		uncreditedCount += count
@@ -210,6 +222,9 @@ func (w *world) checkStats(p *process, view ledgerView) {
 	}
 	if stats.CreditPaid > maxPaid {
 		w.reportViolation(invariantSpent, "%s has spent %d, expected at most %d", p.name, stats.CreditPaid, maxPaid)
+	}
+	if len(w.violations) > violationCount {
+		w.t.Logf("the refusals of %s:\n%s", p.name, strings.Join(p.record.refusals, "\n"))
 	}
 }
 

@@ -16,14 +16,14 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	if *plantedSeedCount == 0 {
 		t.Skip("enable with -planted 24")
 	}
-	const loss = "../client/loss.go"
+	const loss, spentCondition = "../client/loss.go", "if hasIndex && code == CodeAlreadyFinal && !claim.isStored {"
 	for _, bug := range []struct{ name, invariant, file, original, replacement string }{
 		{"already_final credits every token", invariantCredited, loss, "case result.CreditedIndex.IsKnown:",
 			"case result.Code == CodeAlreadyFinal:\nreturn protocol.NewKnownIndex(sentIndex)\ncase result.CreditedIndex.IsKnown:"},
 		{"every refusal proves a loss", invariantLost, loss, "if hasIndex || code == protocol.CodeBadTag", "if true || code == protocol.CodeBadTag"},
 		{"the payer's tokens are not earned", invariantEarned, loss, "r.addEarnings(claim, int(index-countedIndex))", ""},
-		{"spent never falls", invariantSpent, loss, "if hasIndex && !claim.isStored {", "if false {"},
-		{"spent falls without an index", invariantBound, loss, "if hasIndex && !claim.isStored {", "if !claim.isStored {"},
+		{"spent never falls", invariantSpent, loss, spentCondition, "if false {"},
+		{"spent falls without an index", invariantBound, loss, spentCondition, "if !claim.isStored {"},
 		{"a gateway releases recovered chains", invariantRelease, "gateway/hub/join.go", "if j.request.Release && isRecovered {", "if isRecovered {"},
 		{"a forgotten name starts a session", invariantOpen, "ledger/clientsession.go", "if nameTime < limits.forgotten {", "if false {"},
 	} {

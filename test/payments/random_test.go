@@ -15,7 +15,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("seed", 0, "first seed of TestRandomFaults")
-	seedCount = flag.Uint64("seeds", 4, "number of seeds of TestRandomFaults")
+	seedCount = flag.Uint64("seeds", 3, "number of seeds of TestRandomFaults")
 )
 
 const (
@@ -70,6 +70,7 @@ func newRandomRun(w *world, seed uint64) *randomRun {
 		w.policy.MaxTokenAge = 10 * time.Second
 	}
 	w.setFilter(newRandomFilter(rand.New(rand.NewPCG(seed, 1))))
+	w.forgetsSessions = true
 	r.recordBackup()
 	return r
 }

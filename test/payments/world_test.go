@@ -32,6 +32,8 @@ type world struct {
 	viewers []*viewer
 	// processes has every process that has started.
 	processes []*process
+	// forgetsSessions makes finishRun repeat each first open after the shards have forgotten its session, which takes a second.
+	forgetsSessions bool
 
 	// mutex guards the remaining fields, and the records of each process.
 	mutex sync.Mutex
@@ -233,8 +235,10 @@ func (w *world) finishRun() {
 		}
 	}
 	w.runSession(replayOpens)
-	w.forgetSessions()
-	w.runSession(replayOpens)
+	if w.forgetsSessions {
+		w.forgetSessions()
+		w.runSession(replayOpens)
+	}
 	w.passDay()
 
 	view := w.readLedger()

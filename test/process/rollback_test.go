@@ -58,8 +58,17 @@ func TestBackupThatWasStoppedDuringARollbackKeepsItsWrites(t *testing.T) {
 		return h.readLastIndex() > archivedIndex+10
 	})
 	h.requireOutput("backup", false, "as after a rollback of their disks")
+	stoppedAt := time.Now()
 	h.restoreFromArchive()
 	h.requireOutput("balance "+subject, true, "4242")
+	var resumedAt time.Time
+	h.waitUntil("a leader has confirmed the end of the loss", func() bool {
+		resumedAt = testutil.Must(h.admin.RunAudit(h.ctx)).Losses[0].ResumedAt
+		return !resumedAt.IsZero()
+	})
+	if resumedAt.Before(stoppedAt) || resumedAt.After(time.Now()) {
+		t.Errorf("the loss ends at %v, expected a time from %v to now", resumedAt, stoppedAt)
+	}
 }
 
 func TestRestoreAfterARollbackRefusesTheChainsOfTheRolledBackDisks(t *testing.T) {

@@ -166,7 +166,9 @@ type gatewayEnd struct{ *Connection }
 
 // Send receives one WebSocket frame.
 func (e gatewayEnd) Send(data []byte) bool {
-	frame := testutil.Must(ws.ReadFrame(bytes.NewReader(data)))
+	input := bytes.NewBuffer(bytes.Clone(data))
+	header := testutil.Must(ws.ReadHeader(input))
+	frame := ws.Frame{Header: header, Payload: input.Bytes()}
 	switch {
 	case e.gateway.ctx.Err() != nil:
 	case frame.Header.OpCode == ws.OpPing:

@@ -54,9 +54,11 @@ func (r *rollbackRun) copyDisks() {
 	r.copies = append(r.copies, copied)
 }
 
-// rollBack returns to any copy, which may be of an abandoned branch, and in half of the cases to its time.
+// rollBack returns to any copy, and in half of the cases to its time. The last copy is often
+// the one from just before the previous rollback, which this one then undoes.
 func (r *rollbackRun) rollBack() {
-	copied := r.copies[r.random.IntN(len(r.copies))]
+	copied := r.copies[min(r.random.IntN(2*len(r.copies)), len(r.copies)-1)]
+	r.copyDisks()
 	if r.random.IntN(2) == 0 {
 		r.now = copied.now
 	}
