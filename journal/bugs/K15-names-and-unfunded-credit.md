@@ -39,3 +39,8 @@ The last failure is not inherent. A release would need a second kind of redempti
 So a fix for a restore in which the payer's credit survives is possible, and is missing.
 
 The writes are gone from every disk and from the archive, which is outside the fault model. The two scripts that expect no such credit still fail, and `TestRestoreLeavesNoCreditWithoutAPayer` is marked as an expected failure.
+
+## A limit since 0.6.0
+
+[A restore changes no account](../decisions/restore-changes-no-account.md) books this credit as `restore_write_off`, which the audit and the period report show, and leaves the fees alone. The override and `--stop-at-cut` are removed.
+[The manual](../../docs/backup-and-restore.md#the-write-off) states the bound. `TestRestoreWritesOffARedemptionWithoutItsOpen` asserts the amount, and the seeded restores assert that it does not grow afterwards.

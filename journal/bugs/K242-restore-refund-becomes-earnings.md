@@ -1,5 +1,7 @@
 # K242: A restore's refund of deposits counted as earnings
 
+Replaced by [A restore changes no account](../decisions/restore-changes-no-account.md).
+
 **Found by** a model, as a lead from reading the code. A unit test confirmed it.
 
 **Symptom.** If the payee's shard has lost a redemption that the payer's shard has settled, a restore refunds it. For a payer that had ever earned, or had used promo, the refund was earnings even if deposits had paid. It could pay an invoice, and a correction missed it.

@@ -1,5 +1,7 @@
 # K254: A chargeback charged tokens that a restore had refunded
 
+Replaced by [A restore changes no account](../decisions/restore-changes-no-account.md).
+
 **Found by** a tester, which is a model, on real processes. It was a regression of [K242](K242-restore-refund-becomes-earnings.md), and was never released.
 
 **Symptom.** A restore refunded a chain of 40,000, and billing then corrected the whole deposit, or renewed the allowance. The chargeback of that deposit took 40,000 more.

@@ -48,3 +48,8 @@ If the operator keeps the rolled-back disks with `backup --accept-data-loss`, no
 
 `TestRestoreAfterARollbackRefusesTheChainsOfTheRolledBackDisks`, with real processes, fails without the fix. `TestChainOfRolledBackDisksIsLostAfterARestore`, `TestSkippedChainNumbersChangeNoPayment`, `TestSettlementOfASkippedNumberChangesNoAccount`,
 `TestShorterWindowsPassSkippedChainNumbers` and the model cover the ledger, and `TestUnbalancedLedgerIsRestoredOnlyWithItsViolations` the restore. The tester's script passes.
+
+## Ended in 0.6.0
+
+[A restore changes no account](../decisions/restore-changes-no-account.md) replaces the order of chain numbers by a fingerprint of each surviving escrow, so no clock is involved. `TestChainOfDisksThatAreRolledBackWithTheirClocksIsLost` now asserts `chain_lost`,
+and `TestLeaderRefusesAnAuthenticChainWithTheIDOfASurvivor` shows it on real processes. Two chains that differ only in their payees can still share one escrow, but are never credited beyond it.

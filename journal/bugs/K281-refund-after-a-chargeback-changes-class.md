@@ -34,3 +34,8 @@ A narrower fix would transfer nothing for a payer with a waiting chargeback or a
 
 **Tests.** The tests in `internal/ledger/reconcileclass_test.go` are expected to fail, apart from two cases that were right before the fix, and `TestRefundOfAllowanceBecomesNoCashAfterTwoPendingChargebacks`, which fails with the fix. `TestRefundAfterTwoPendingChargebacksReturnsToTheEarnings` is the second tester's case.
 `TestSeededRestoresKeepEachRangeAndTakeEachDepositOnce` sends no correction of allowance after a chargeback and a refund. No unit test covers the regression in `reconcile`, because a restore no longer writes those items.
+
+## Ended in 0.6.0
+
+[A restore changes no account](../decisions/restore-changes-no-account.md), so no refund can reach the wrong class. The payer stays charged for the tokens that it has settled, and the difference is written off.
+`TestRestoreKeepsWhatAChargebackTookFromTheOtherClass` has the cases of the expected failures, and `TestSeededHistoriesMatchTheOracleAcrossARestore` compares random histories with an oracle that knows of no restore.

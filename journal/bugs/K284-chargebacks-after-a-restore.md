@@ -15,3 +15,7 @@ chargebacks after the restore charge 30 of their tokens. The earlier chain had s
 
 **Attempt.** Refunding the chain with the higher sequence first passed that test and 320 seeds, and broke none of the 20,000 histories. It was discarded, because those tests lose the redemptions of one shard only.
 Sequences to different shards are unrelated, so there it would replace the order of settlement with an arbitrary one. A fix needs the order in which the chains were opened, which the state does not record across shards.
+
+## Ended in 0.6.0
+
+[A restore changes no account](../decisions/restore-changes-no-account.md), so there is no refund whose use a chargeback must find. `TestChargebacksAfterARestoreChargeTheSettledTokensThatSpanSeveralLevels` runs the history of seed 312, and checks each step against the oracle.

@@ -52,3 +52,8 @@ Gateways follow the second override's settings ([K192](K192-stale-settings-withi
 
 `TestTwoOverridesShareNoGeneration`, with a surviving disk, router, backup and cursor, and `TestSecondOverrideThroughTheAPIRefusesTheChainsOfTheFirst`, both with real processes. In the ledger,
 `TestChainOfAnUnknownOverrideIsLost`, `TestOverriddenPayeeShardHearsOfLostChainsAgain` and `TestNoClockMakesAnOverrideRefuseAFundedChain`. The tester's script passes.
+
+## Ended in 0.6.0
+
+The override is removed, so every generation starts with a restore, whose chains have a random key. [A restore changes no account](../decisions/restore-changes-no-account.md) also makes a restore refuse the chains of earlier overrides unless their escrow exists, whatever their numbers are.
+`TestChainOfAnUnknownRestoreIsLostAfterAClockStep` and `TestChainOfAnUnknownOverrideIsLostAfterAClockStepAndARestore` replace the expected failure. A cluster that two overrides of 0.5.0 left in this state keeps the fault until the lost chain's redemption window ends, or until a restore.

@@ -1,5 +1,7 @@
 # What a restore keeps, and what the ledger must not forget
 
+Its first two sections are replaced by [A restore changes no account](restore-changes-no-account.md).
+
 ## Entries after the consistent cut
 
 The archive fetches each shard once a second, so the shards end at different times. The first restore stopped at the last consistent
