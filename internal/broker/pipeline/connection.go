@@ -298,7 +298,9 @@ type inboundBatch struct {
 	// requests is the part of packet with requestCount complete requests.
 	requests     []byte
 	requestCount int
-	arrival      time.Time
+	// periodicCount is the number of those for which wire.IsPeriodic holds.
+	periodicCount int
+	arrival       time.Time
 	// credential is nil unless the batch has an admin token.
 	credential *credential
 }
@@ -322,11 +324,15 @@ func (b *inboundBatch) parse(shardCount uint16) (err error) {
 	if b.id, b.shard, b.requests, err = wire.SplitRequests(b.packet); err != nil {
 		return err
 	}
-	b.requestCount, b.arrival = 0, time.Now()
+	b.requestCount, b.periodicCount, b.arrival = 0, 0, time.Now()
 	for rest := b.requests; len(rest) > 0; b.requestCount++ {
-		var failure *protocol.Error
-		if _, _, rest, failure = wire.SplitRequest(rest); failure != nil {
+		_, message, following, failure := wire.SplitRequest(rest)
+		if failure != nil {
 			return fmt.Errorf("request %d of batch %d: %w", b.requestCount, b.id, failure)
+		}
+		rest = following
+		if wire.IsPeriodic(message.Type()) {
+			b.periodicCount++
 		}
 	}
 	if b.shard >= shardCount || b.requestCount == 0 || b.requestCount > wire.MaxBatchRequests {

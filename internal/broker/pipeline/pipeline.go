@@ -176,7 +176,7 @@ func (p *Pipeline) enqueue(batch *inboundBatch) {
 		batch.release()
 		return
 	}
-	p.pacer.RecordRequests(batch.arrival, batch.requestCount)
+	p.pacer.RecordRequests(batch.arrival, batch.requestCount-batch.periodicCount)
 	queue.batches = append(queue.batches, batch)
 	queue.size += len(batch.requests)
 	p.queuedSize += len(batch.requests)

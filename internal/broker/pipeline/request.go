@@ -53,8 +53,6 @@ type requestHandler struct {
 	replyType protocol.Type
 	// isBrokerOnly is false for a viewer's request.
 	isBrokerOnly bool
-	// isPeriodic is true for a request that a gateway sends without a viewer.
-	isPeriodic bool
 	// needsTariff refuses the message while the broker lacks the prices or the key.
 	needsTariff bool
 	// decode reads the body into p. For a write, it sets r.definition.
@@ -103,7 +101,7 @@ var requestHandlers = [256]*requestHandler{
 		name: "retire_handles", replyType: protocol.TypeHandlesRetired, decode: decodeRetireHandles, encodeReply: encodeHandlesRetired,
 	},
 	wire.TypeListFrozen: {
-		name: "list_frozen", replyType: wire.TypeFrozenListed, isPeriodic: true, decode: decodeListFrozen, encodeReply: encodeFrozenListed,
+		name: "list_frozen", replyType: wire.TypeFrozenListed, decode: decodeListFrozen, encodeReply: encodeFrozenListed,
 	},
 	op.TypeRequest: {
 		name: "service", replyType: op.TypeOutcome, isBrokerOnly: true,
@@ -133,7 +131,7 @@ func (p *proposal) decode(limits *accountLimits, now time.Time) {
 			})
 			r := &p.requests[len(p.requests)-1]
 			// The admin API reads balances with the request of a viewer.
-			hasViewerRequest = hasViewerRequest || r.handler != nil && !r.handler.isBrokerOnly && !r.handler.isPeriodic && batch.connection.kind != kindPrivileged
+			hasViewerRequest = hasViewerRequest || r.handler != nil && !r.handler.isBrokerOnly && !wire.IsPeriodic(r.messageType) && batch.connection.kind != kindPrivileged
 			var demand demand
 			if demand, r.failure = p.decodeRequest(r, message.Body()); r.failure != nil {
 				continue

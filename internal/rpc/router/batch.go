@@ -25,6 +25,8 @@ type batch struct {
 	// packet is the encoded wire.PacketRequests.
 	packet     []byte
 	recipients []recipient
+	// periodicCount is the number of requests for which wire.IsPeriodic holds.
+	periodicCount int
 	// deadline is when the first request times out.
 	deadline time.Time
 	// sentAt is when the batch was last passed to a broker.
@@ -57,7 +59,7 @@ func (r *Router) newBatchLocked(shard uint16) *batch {
 	}
 	r.lastBatchID++
 	b.id, b.shard, b.deadline, b.urgent = r.lastBatchID, shard, time.Now().Add(r.options.Timeout), false
-	b.packet = wire.BeginRequests(b.packet[:0], b.id, shard)
+	b.packet, b.periodicCount = wire.BeginRequests(b.packet[:0], b.id, shard), 0
 	return b
 }
 
@@ -69,6 +71,9 @@ func (b *batch) add(account payword.AccountID, message protocol.RawMessage, to r
 	to.requestID, b.urgent = message.RequestID(), b.urgent || isUrgent(message)
 	b.packet = append(append(b.packet, account[:]...), message...)
 	b.recipients = append(b.recipients, to)
+	if wire.IsPeriodic(message.Type()) {
+		b.periodicCount++
+	}
 }
 
 // extractBatchLocked moves the requests that match, from the complete batch b to a new one, which

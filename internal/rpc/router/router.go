@@ -301,7 +301,7 @@ func (r *Router) closeBatchLocked(shard uint16) {
 	state := &r.shards[shard]
 	wire.FinishPacket(state.open.packet, 0)
 	r.openBytes -= state.open.requestBytes()
-	r.pacer.RecordRequests(time.Now(), len(state.open.recipients))
+	r.pacer.RecordRequests(time.Now(), len(state.open.recipients)-state.open.periodicCount)
 	state.held, state.open = append(state.held, state.open), nil
 }
 

@@ -360,6 +360,15 @@ func TestCloseAnswersEveryRequest(t *testing.T) {
 	})
 }
 
+func TestPeriodicRequestsAreNoLoad(t *testing.T) {
+	runWithRouter(t, Options{Window: 50 * time.Millisecond}, func(f *fixture) {
+		f.router.CallAll(f.Context(), slices.Repeat([]Request{{Message: &wire.ListFrozen{}}}, 200))
+		if f.router.InspectBacklog().Paced {
+			f.Error("the router paces its writes after periodic requests alone")
+		}
+	})
+}
+
 func TestLoadIsSentOncePerWindow(t *testing.T) {
 	const window, requestCount = 50 * time.Millisecond, 1000
 	runWithRouter(t, Options{Window: window}, func(f *fixture) {

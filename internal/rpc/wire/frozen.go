@@ -21,6 +21,10 @@ const (
 	maxFrozenDigestSize = 32
 )
 
+// IsPeriodic reports whether gateways send requests of messageType whether or not they have viewers.
+// Those do not count as load, or an idle cluster would make its few viewers wait for a batch window.
+func IsPeriodic(messageType protocol.Type) bool { return messageType == TypeListFrozen }
+
 // ListFrozen is a linearizable read. Its batch selects the shard, and its account has no meaning.
 type ListFrozen struct {
 	// KnownDigest is empty, or the Digest of the list that the sender has. If that is current, the reply has no accounts.
