@@ -74,7 +74,7 @@ type exporter struct {
 }
 
 func (e exporter) writeText(name, text string) error {
-	if err := e.writer.WriteHeader(&tar.Header{Name: name, Size: int64(len(text)), Mode: 0o600, ModTime: time.Now()}); err != nil {
+	if err := e.writer.WriteHeader(&tar.Header{Name: name, Size: int64(len(text)), Mode: 0o600, ModTime: time.Unix(0, 0)}); err != nil {
 		return err
 	}
 	_, err := io.WriteString(e.writer, text)
@@ -109,7 +109,7 @@ func (e exporter) writeFile(path string, info fs.FileInfo) error {
 		return err
 	}
 	defer file.Close()
-	header := &tar.Header{Name: filepath.ToSlash(name), Size: info.Size(), Mode: 0o600, ModTime: info.ModTime()}
+	header := &tar.Header{Name: filepath.ToSlash(name), Size: info.Size(), Mode: 0o600, ModTime: info.ModTime().Truncate(time.Second)}
 	if err := e.writer.WriteHeader(header); err != nil {
 		return err
 	}

@@ -76,8 +76,8 @@ func (s source) ReadHistoryFile(_ context.Context, shard uint16, segment history
 		return history.EncodeFile(segment, closed.BuildRecords()), nil
 	}
 	for _, next := range s.disks {
-		if records, err := shardstate.LocateHistory(next.directory, shard).Read(segment); err == nil {
-			return history.EncodeFile(segment, records), nil
+		if file, err := shardstate.LocateHistory(next.directory, shard).ReadVerified(segment); err == nil {
+			return file, nil
 		}
 	}
 	return nil, protocol.Errorf(protocol.CodeNotFound, "no disk has an intact file %s of shard %d", segment.FormatName(), shard)
