@@ -34,7 +34,6 @@ type clusterWriter struct {
 }
 
 // copyClusterWrites sends writes that concern no account, restarts a minority, and sends a copy of each in random order.
-// It sends no override, which would lose data if it met an election.
 func (n *injector) copyClusterWrites() {
 	if n.isMixed.Load() {
 		return

@@ -26,10 +26,6 @@ func TestClusterThatTheReleaseRestoredAndOverrodeIsUpgraded(t *testing.T) {
 		settings.ShardCount = 2
 		settings.Payments.Price, settings.Payments.Fee = price, fee
 	}})
-	runRelease := func(line string) (string, error) {
-		output, err := exec.CommandContext(h.ctx, release, append(strings.Fields(line), "--dir", h.Config.Directory)...).Output()
-		return strings.TrimSpace(string(output)), err
-	}
 	first, second, third := cluster.Broker(1), cluster.Broker(2), cluster.Broker(3)
 	payer, payee := h.connectPair()
 	h.requireSuccessOf(release, "backup")
@@ -41,14 +37,11 @@ func TestClusterThatTheReleaseRestoredAndOverrodeIsUpgraded(t *testing.T) {
 	testutil.RequireNoError(t, errors.Join(h.Kill(second), h.Kill(third)))
 	givenUp := t.TempDir()
 	copyPaths(t, givenUp, os.DirFS(h.Config.Directory), "data/broker-2")
-	h.waitUntil("the override has started a generation in both shards", func() bool {
-		_, _ = runRelease("broker override 1 --accept-data-loss") // It fails until the shards have no leader.
-		status, err := h.admin.GetStatus(h.ctx)
-		return err == nil && status.Shards[0].Generation > 1 && status.Shards[1].Generation > 1
-	})
+	h.overrideWith(release, 2)
 	testutil.RequireNoError(t, errors.Join(h.WipeDisk(second), h.WipeDisk(third), h.Restart(second), h.Restart(third)))
 	testutil.RequireNoError(t, h.WaitUntilReady(h.ctx, h.ListNodes()...))
-	token := testutil.Must(runRelease("admin-token billing --roles billing"))
+	issue := exec.CommandContext(h.ctx, release, "admin-token", "billing", "--roles", "billing", "--dir", h.Config.Directory)
+	token := strings.TrimSpace(string(testutil.Must(issue.Output())))
 
 	overridden := testutil.Must(config.Load(h.Config.Directory))
 	testutil.RequireNoError(t, overridden.Save())
