@@ -24,3 +24,6 @@ that it can serve. It cannot tell that from an outage of shard 0, during which i
 **Tests.** `TestPricesDoNotChangeWhileAShardIsCutOff`, `TestBrokerThatCannotReadTheSettingsUsesNoReplacedPrice` and `TestBrokerCutOffFromTheSettingsShardFollowsAChange`.
 
 `TestGroupThatIsCutOffFromAChangeUsesNoReplacedPrice` shows what remains, and is expected to fail.
+
+**Ended in 0.6.0.** [Each shard logs the settings](../decisions/settings-in-every-shard.md), and a change of prices is acknowledged only once all have it. The relaying between brokers is deleted.
+`TestShardThatIsCutOffAfterAChangeUsesNoReplacedPrice` and `TestChangeIsAcknowledgedOnlyOnceEveryShardHasIt` replace the two unit tests above, and `TestRegistersHoldUnderFaults` checks real processes.

@@ -15,3 +15,6 @@ The tester's script passed on the real programs.
 
 **What remains.** A broker of 0.4.0 sends no position, and a much earlier date can mean a corrected clock or a former leader's old page. The documented upgrade replaces the brokers first, except on Kubernetes.
 The first upgraded leader's pages end the fault. `TestFreezeFollowsAWrongDateFromTheEarlierRelease` is expected to fail.
+
+**Ended in 0.6.0.** Gateways [read the lists linearizably](../decisions/freeze-lists.md), so no date is involved, and brokers of 0.4.0 no longer share a cluster with them.
+`TestListFollowsTheShardWhateverItsDateAndPosition` and `TestPagesOfThePreviousReleaseAreOrderedWithoutTheirDates` have the case of the wrong date.

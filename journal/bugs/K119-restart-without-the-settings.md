@@ -9,3 +9,5 @@
 **Fix.** It now takes them from any other broker, as [K104](K104-replaced-settings-behind-a-cut-link.md) describes.
 
 **Test.** `TestBrokerThatCannotReadTheSettingsUsesNoReplacedPrice`, whose broker starts without any settings.
+
+**Since 0.6.0** the broker takes them from [the copy in its own shard](../decisions/settings-in-every-shard.md); see `TestShardThatIsCutOffAfterAChangeUsesNoReplacedPrice`.

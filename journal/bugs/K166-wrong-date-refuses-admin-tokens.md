@@ -12,3 +12,6 @@
 whose clock is behind, which must refuse them.
 
 **Tests.** `TestUnconfirmedClockDatesNoEntryForwards`. `TestLoneBrokerChecksTokensByItsCorrectClockAfterAnAgreedWrongDate` is expected to fail.
+
+**Since 0.6.0** this is a stated limit of [the fault model](../../docs/promises.md#clocks), because it needs a majority of wrong clocks.
+`TestLoneBrokerChecksTokensByTheLastEntryOnlyUntilItsClockIsConfirmed` replaces the expected failure, and checks the bound: the broker uses the last entry's date and no later one, until one other broker confirms its clock.

@@ -20,3 +20,6 @@ Dated when it was sent, the repeat of a paused leader undid a freeze, as a revie
 must also be unconfirmed. `TestPageOfAFormerLeaderWithAFarLaterDateIsIgnored` is expected to fail.
 Letting the position alone decide within a generation was tried. That test then passed, but the tests of a rollback failed, with the freeze ignored. A gateway receives the same two pages in both cases, so no rule of its own can serve both.
 A broker cannot close the gap either, since it can be paused between a check of its leadership and the write of a page.
+
+**Ended in 0.6.0.** No rule could order pushed pages, so gateways now [ask, with one read outstanding](../decisions/freeze-lists.md). A former leader cannot answer, and a rollback needs no repeat.
+`TestListFollowsTheShardWhateverItsDateAndPosition`, `TestDelayedRepliesUndoNoFreeze` and `TestRegistersHoldUnderFaults` replace the tests above.

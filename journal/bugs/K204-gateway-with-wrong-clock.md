@@ -25,3 +25,6 @@ No rule can avoid both. That gateway sees the same clocks and tokens as a correc
 **Cost.** Up to three control connections a minute for each gateway process, or every 5 s while the clocks differ, and three more readings of the clock for each lock of the hub.
 
 **Tests.** `TestTicketHasTheSharedTimeIfLoginsExpireByAnother`, `TestGatewayWithAWrongClockUsesTheTimeOfTheBrokers`, `TestNoWrongClockRefusesAValidLogin` and `TestTokenFromTheFutureMovesTheLoginTimeOnlyWithinLimits`. The testers' scripts showed the bug before the fix, and exit with 0 after it.
+
+**Ended in 0.6.0.** [Logins expire by the agreed time alone](../decisions/login-time.md), and a gateway decides none before it has that time. A wrong majority of the brokers' clocks is now outside the fault model.
+`TestLoginsExpireByTheAgreedTimeAlone` asserts both cases that were expected to fail, and the fault `clock-step` of `TestRegistersHoldUnderFaults` checks real processes.

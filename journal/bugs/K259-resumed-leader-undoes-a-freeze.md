@@ -13,3 +13,5 @@ which took under a second in these runs, and can take up to 5 s. The ledger refu
 
 **Test.** `TestLeaderThatResumesBeforeTheRepeatOfItsSuccessorUndoesNoFreeze` fails without the wait, and `TestOnlyALaterSuccessfulReadConfirmsLeadership` covers the read.
 With the leader resumed after 35.2 to 35.5 s, and the builds side by side, the script showed the bug in 3 of 6 runs before the fix, and in none of 6 after it. The script for a freeze after a rollback still exits with 0.
+
+**Since 0.6.0** leaders push no pages, and [answer only after a majority has confirmed them](../decisions/freeze-lists.md). `TestListOfFrozenAccountsNeedsAMajorityAndIsNoViewerRequest` and the fault `stale-leader` of `TestRegistersHoldUnderFaults` replace the tests above.

@@ -13,3 +13,5 @@ in which its own replica of shard 0 applied nothing. Counting from the start of 
 **Cost.** A broker that restarts while shard 0 is down refuses opens and purchases for 3 s.
 
 **Test.** `TestBrokerThatCannotReadTheSettingsUsesNoReplacedPrice`.
+
+**Since 0.6.0** a leader uses only [the copy in its own shard](../decisions/settings-in-every-shard.md), which is complete before it serves. The waits above and their test are gone; see `TestShardThatIsCutOffAfterAChangeUsesNoReplacedPrice`.

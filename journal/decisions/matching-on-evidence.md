@@ -87,6 +87,8 @@ ranges was dropped: one bound on what an account's ranges and claims together of
 
 ## Frozen accounts
 
+The pushed pages are replaced by [linearizable reads](freeze-lists.md).
+
 A gateway must know of a freeze before it signs a ticket, and asking the ledger would add a request to every join. Polling each broker costs a TLS handshake for each pair of processes.
 So each shard's leader pushes pages of frozen IDs as tracker items, which gateways of 0.3.0 already ignore. An idle cluster sends nothing.
 

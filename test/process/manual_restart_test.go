@@ -27,7 +27,7 @@ func TestRollingRestartOfTheManualEndsAtAGatewayThatIsNotReady(t *testing.T) {
 	defer server.Close()
 	_, blocks := readSection(t, "upgrade.md", "## Rolling restart")
 	const stubs = `ssh() { echo "$1"; }; chunkpay() { :; }; curl() { command curl "$@" --noproxy '*' --connect-to "::$ADDRESS" --retry 2 >/dev/null; }` + "\n"
-	command := exec.CommandContext(t.Context(), "bash", "-c", stubs+blocks[1])
+	command := exec.CommandContext(t.Context(), "bash", "-c", stubs+blocks[0])
 	command.Env = append(os.Environ(), "ADDRESS="+server.Listener.Addr().String())
 	testutil.RequireEqual(t, "restarted hosts", strings.Join(strings.Fields(string(testutil.Must(command.Output()))), " "), "root@edge1 root@edge2")
 }
