@@ -84,7 +84,7 @@ var plantedBugs = []struct {
 		Original: " && !slices.Contains(retirement.Kept, terms.Chain)", Replacement: "",
 	}, []string{"kill"}},
 	{planted.Bug{
-		Name: "first open restarts its session", File: "ledger/session.go",
+		Name: "first open restarts its session", File: "ledger/clientsession.go",
 		Original: "if _, found := s.findSession(request); found {", Replacement: "if index, found := s.findSession(request); found { s.sessions.editRow(&s.versions, index).sequence = 0",
 	}, []string{"kill"}},
 	{planted.Bug{

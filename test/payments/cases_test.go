@@ -94,12 +94,7 @@ func TestLateJoinOnAHalfOpenConnectionReleasesNoChainInUse(t *testing.T) {
 		})
 		p := w.joinPair(downloader)
 		// The uploader sees the chain only after the late attempt.
-		w.runFor(40 * time.Second)
-		w.checkReleases()
-		p.payChunks(8)
-		p.deliverMessages()
-		w.flushRedemptions(uploader)
-		testutil.RequireEqual(w.t, "credit earned", uploader.Stats().CreditEarned, 720)
+		w.requireUnreleasedChain(p, uploader)
 	})
 }
 
@@ -177,12 +172,7 @@ func TestRepeatedJoinOnAClosingConnectionReleasesNoChainInUse(t *testing.T) {
 		connection := downloader.viewer.dialer.GetLastConnection()
 		testutil.RequireNoError(w.t, connection.WriteFrame(join))
 		connection.Close()
-		w.runFor(40 * time.Second)
-		w.checkReleases()
-		p.payChunks(8)
-		p.deliverMessages()
-		w.flushRedemptions(uploader)
-		testutil.RequireEqual(w.t, "credit earned", uploader.Stats().CreditEarned, 720)
+		w.requireUnreleasedChain(p, uploader)
 	})
 }
 
@@ -203,4 +193,14 @@ func TestReceiptThatARestoreHasLostIsNotAcknowledgedAgain(t *testing.T) {
 		w.restore(virtualcluster.Backup{w.cluster.BackUp()[0], backups[0][1]})
 		w.flushRedemptions(w.startProcess(uploader.viewer))
 	})
+}
+
+// requireUnreleasedChain waits for any release, and then has p pay uploader with the chain of its join.
+func (w *world) requireUnreleasedChain(p *pair, uploader *process) {
+	w.runFor(40 * time.Second)
+	w.checkReleases()
+	p.payChunks(8)
+	p.deliverMessages()
+	w.flushRedemptions(uploader)
+	testutil.RequireEqual(w.t, "credit earned", uploader.Stats().CreditEarned, 720)
 }
