@@ -55,6 +55,17 @@ func (c *Client) PendingSpend() (purpose Purpose, amount int64, isPending bool) 
 	return 0, 0, false
 }
 
+// PendingPurchase returns the pending spend if Purchase has started it. If it then fails with ErrNotSpent, another
+// device may have bought from the same state, so repeat this purchase rather than one from a new state.
+func (c *Client) PendingPurchase() (purchase protocol.Purchase, isPending bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if pending := c.spender.pending; pending != nil && pending.conditional {
+		return pending.purchase, true
+	}
+	return protocol.Purchase{}, false
+}
+
 // ResumeSpend repeats the pending spend, which takes effect at most once, and
 // returns its result. It returns ErrNoPendingSpend if there is none, and ErrNotSpent
 // if its process ended before the request left.

@@ -20,6 +20,10 @@ type Builder struct {
 	root      root
 	pending   page
 	lastStart time.Duration
+	// labelChunk is the first chunk of a free auxiliary track, or nil.
+	labelChunk *Chunk
+	// publicationNumber is 0 for a manifest without one.
+	publicationNumber uint64
 }
 
 // NewBuilder starts the manifest of the title name, whose players open the file entry first.
@@ -64,6 +68,9 @@ func (b *Builder) AddChunk(chunk Chunk) error {
 	if len(track.pages) == MaxTrackPages {
 		return fmt.Errorf("track %s exceeds the maximum of %d chunks", track.Name, MaxTrackPages*PageLength)
 	}
+	if b.labelChunk == nil && track.Kind == Auxiliary && !track.Premium {
+		b.labelChunk = new(chunk)
+	}
 	b.lastStart = chunk.Start
 	track.ChunkCount++
 	track.ByteCount += int64(chunk.Size)
@@ -79,11 +86,17 @@ func (b *Builder) Finish(privateKey ed25519.PrivateKey) ([]Track, error) {
 	if err := b.finishTrack(); err != nil {
 		return nil, err
 	}
+	tracks := b.root.listTracks()
+	if b.publicationNumber != 0 {
+		if err := b.addPublicationLabel(privateKey); err != nil {
+			return nil, err
+		}
+	}
 	data := b.root.sign(privateKey)
 	if len(data) > MaxRootSize {
 		return nil, fmt.Errorf("manifest root has %d bytes, maximum %d", len(data), MaxRootSize)
 	}
-	return b.root.listTracks(), b.write(RootPath, data)
+	return tracks, b.write(RootPath, data)
 }
 
 func (b *Builder) finishTrack() error {

@@ -6,7 +6,7 @@ import (
 )
 
 // A label is an auxiliary track whose name carries information, and whose one
-// chunk repeats a byte of another track. Readers that do not know a label ignore
+// chunk repeats bytes of another track. Readers that do not know a label ignore
 // it, so labels need no new version of the format.
 
 // BaseLabelPrefix starts the name of a label that holds a base URL.

@@ -28,10 +28,10 @@ const initialRootRead = 64 << 10
 // Title is a verified manifest. It is safe for concurrent use, and keeps every
 // page that it has loaded (about 24 KB for 256 chunks).
 type Title struct {
-	source Source
-	root   *root
-	id     Hash
-	tracks []Track
+	source      Source
+	root        *root
+	publication publication
+	tracks      []Track
 	// slots is indexed by track, then by page.
 	slots [][]pageSlot
 }
@@ -56,7 +56,11 @@ func Open(ctx context.Context, source Source, name string, publisherKeys []ed255
 	if verified.name != name {
 		return nil, fmt.Errorf("manifest of title %s is signed for title %s: %w", name, verified.name, ErrSignature)
 	}
-	title := &Title{source: source, root: verified, id: sha256.Sum256(data), tracks: verified.listTracks()}
+	label, found := verified.cutPublication()
+	if !found {
+		label.id = sha256.Sum256(data)
+	}
+	title := &Title{source: source, root: verified, publication: label, tracks: verified.listTracks()}
 	for _, track := range verified.tracks {
 		slots := make([]pageSlot, len(track.pages))
 		for index := range slots {
@@ -81,9 +85,9 @@ func readRoot(ctx context.Context, source Source) ([]byte, error) {
 // Name returns the name under which the title was published.
 func (t *Title) Name() string { return t.root.name }
 
-// ID returns the hash of the root. A ChunkID names the same bytes at two peers
-// only if their IDs are equal: a title may be published again under its name.
-func (t *Title) ID() Hash { return t.id }
+// ID returns the hash of the root without its publication number. A ChunkID names the same
+// bytes at two peers only if their IDs are equal: a title may be published again under its name.
+func (t *Title) ID() Hash { return t.publication.id }
 
 // Entry returns the path of the file that a player opens first.
 func (t *Title) Entry() string { return t.root.entry }

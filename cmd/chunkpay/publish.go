@@ -29,6 +29,8 @@ type publishFlags struct {
 
 type publishResult struct {
 	Name string `json:"name"`
+	// Publication is higher for a later version of the title.
+	Publication uint64 `json:"publication"`
 	// URL is the top playlist on the cluster's origin.
 	URL string `json:"url,omitempty"`
 	// URLs lists every top playlist and MPD there.
@@ -91,6 +93,7 @@ func runPublish(command *cobra.Command, directory string, flags publishFlags) (*
 	if !slices.Contains([]publish.KeyPolicy{"", publish.KeysPublic, publish.KeysExternal}, keyPolicy) {
 		return nil, fmt.Errorf("--keys is %q, expected %s or %s", flags.keys, publish.KeysPublic, publish.KeysExternal)
 	}
+	flags.OriginDirectory = cluster.OriginDirectory()
 	layout, err := publish.ScanTitle(directory, flags.Options)
 	if err == nil {
 		err = layout.CheckSource(cluster.OriginDirectory(), flags.name)
@@ -117,6 +120,7 @@ func runPublish(command *cobra.Command, directory string, flags publishFlags) (*
 		return nil, err
 	}
 	result := &publishResult{Name: flags.name, External: layout.ListExternalURLs(), PublisherKey: privateKey.Public().(ed25519.PublicKey)}
+	result.Publication = publication.Number
 	for _, track := range publication.Tracks {
 		result.Tracks = append(result.Tracks, publishedTrack{track.Name, track.Kind.String(), track.Premium, track.ChunkCount, track.ByteCount, track.Duration.Seconds()})
 	}

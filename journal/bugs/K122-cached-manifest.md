@@ -41,3 +41,5 @@ does that waits for peers. Both uploaders now fill their buffer with `originOnly
 **Only one search.** A tester (a model) let the CDN's copy of the earlier manifest expire 1 s after the first segment. The page's only search had got that copy, so hls.js and video.js failed every later request.
 A mismatch now repeats a search that has found nothing, after at least 0.5 s. The cost is up to two requests a second for the manifest from a page whose segments do not match, and 57 bytes of the download.
 The test "it is found although the CDN answers the first search with the earlier manifest" timed out without the change, and the tester's script passes.
+
+**Ended** by a [signed publication number](../decisions/publication-number.md). The page no longer reads `Last-Modified`, and the tests in `web/test/publication.test.js` pass without that header and with a wrong one.

@@ -16,3 +16,5 @@ distinct addresses there, the tester's page moved in 3 s. [Deployment](../../doc
 origin meanwhile, and earnings stay in the wallet.
 
 **Test.** "expected failure, K19" in `web/test/loading.test.js` hangs the IPv6 address of `localhost`, and is skipped on a host without one.
+
+**A limit, not a bug.** [Integration](../../docs/integration.md#limits) states it with its bound. The test is now an ordinary one, which also shows that playback continues.

@@ -24,3 +24,5 @@ Removing the premium renditions from the playlist was rejected without a trial, 
 - If the page's `preferredVideo` names the premium codec, Shaka drops the free one before any hook runs. `streaming.dontChooseCodecs` prevents that, but the adapter would have to set it before the playlist is known, and so for every title.
 
 **Tests.** `web/test/premium-layouts.test.js` plays four such ladders in each player and format, and lets the entitlement end in a premium codec. It and `web/test/renditions.test.js` have an expected failure for each remaining case.
+
+**Ended** by [the playlist filter](../decisions/premium-filter.md), which replaces the fix above. The three remaining cases now play, in `web/test/premium-layouts.test.js` and `web/test/premium-filter.test.js`.

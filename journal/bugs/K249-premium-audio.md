@@ -21,3 +21,6 @@ dash.js also leaves an audio AdaptationSet that is all premium. video.js plays o
 
 The test "dash.js selects premium audio only with an entitlement" timed out on a quiet host. The limit had been lifted, but dash.js takes no sample of the throughput from a response with one progress event and no `Timing-Allow-Origin`, and the test's segments had 8 kB.
 They now have 40 kB and cross a link of 1.5 Mbit/s. The assertions are unchanged, and a reviewer (a model) judged the test as strict.
+
+**Ended** by [the playlist filter](../decisions/premium-filter.md), which replaces the fix above. A premium language is not in the playlist, video.js reloads when the entitlement starts or ends, and `publish` refuses a title whose only audio is premium.
+video.js still cannot adapt between audio groups with different names, with or without chunkpay.

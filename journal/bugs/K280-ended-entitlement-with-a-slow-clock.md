@@ -14,3 +14,6 @@ A second tester (a model) showed that only the first name in `gatewayUrl` was as
 If no gateway answers in that time, or a proxy hides `Date`, the device's clock decides as before. Distrusting the entitlement then would take premium from paying viewers in every outage of the gateways, which playback must outlast.
 
 **Tests.** "is not used by player ... after its end" in `web/test/entitlement.test.js` failed for both players without the fix. The tester's script passes. "expected failure, K280" there shows what remains.
+
+**Ended** by [the playlist filter](../decisions/premium-filter.md). The first refusal of a premium file reloads the player without premium, so the check of the gateway's date only saves that reload. The tests "is given up by player ..." cover all four players.
+A refusal without CORS headers looks like a network error, and causes no reload.

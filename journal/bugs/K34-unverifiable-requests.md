@@ -17,3 +17,5 @@ player. The adapter of video.js could set `overrideNative` in Safari, but that w
 **What remains.** The server of an advert can show any video in it, and native playback is as trustworthy as the CDN.
 
 **Test.** "expected failure, K34" in `web/test/forgery.test.js` shows an advert's altered bytes reach the decoder.
+
+**A limit, not a bug.** [Integration](../../docs/integration.md#limits) states it with its bound. The test is now an ordinary one, which also shows that the advert's server cannot change a segment of the title.

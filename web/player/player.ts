@@ -148,16 +148,18 @@ function bindStatus(chunkpay: Chunkpay, hls: Hls, observed: EventObservations): 
 
 function bindQualityMenu(chunkpay: Chunkpay, hls: Hls): void {
   const menu = getElement("quality", HTMLSelectElement);
-  const formatLevel = (index: number) => {
-    const level = hls.levels[index];
-    return level?.height ? `${level.height}p` : `${Math.round((level?.bitrate ?? 0) / 1000)} kbit/s`;
-  };
+  const formatQuality = (height: number | undefined, bitsPerSecond = 0) =>
+    height ? `${height}p` : `${Math.round(bitsPerSecond / 1000)} kbit/s`;
+  const formatLevel = (index: number) => formatQuality(hls.levels[index]?.height, hls.levels[index]?.bitrate);
   const showMenu = () => {
-    const options = hls.levels.map((level, index) => {
-      const option = new Option(formatLevel(index) + (chunkpay.isPremium(level) ? " premium" : ""), String(index));
-      option.disabled = chunkpay.isPremium(level) && !chunkpay.entitlement;
-      return option;
-    });
+    const options = hls.levels.map(
+      (level, index) => new Option(formatLevel(index) + (chunkpay.isPremium(level) ? " premium" : ""), String(index)),
+    );
+    for (const { type, height, bitsPerSecond } of chunkpay.lockedRenditions) {
+      const option = new Option(`${formatQuality(height, bitsPerSecond)} premium`, String(options.length));
+      option.disabled = true;
+      if (type === "video") options.push(option);
+    }
     const isAutomatic = hls.autoLevelEnabled && hls.currentLevel >= 0;
     menu.replaceChildren(
       new Option(isAutomatic ? `Auto (${formatLevel(hls.currentLevel)})` : "Auto", "-1"),
@@ -168,17 +170,11 @@ function bindQualityMenu(chunkpay: Chunkpay, hls: Hls): void {
   menu.onchange = () => (hls.nextLevel = Number(menu.value));
   hls.on(Hls.Events.MANIFEST_PARSED, showMenu);
   hls.on(Hls.Events.LEVEL_SWITCHED, showMenu);
-  chunkpay.on("entitlement", showMenu);
   let wasEntitled = false;
   const handleExpiry = () => {
     const hasExpired = wasEntitled && !chunkpay.entitlement;
     wasEntitled = chunkpay.entitlement !== undefined;
-    if (!hasExpired) return;
-    // Unlike nextLevel, this keeps the premium video that is already buffered.
-    const chosen = hls.levels[hls.manualLevel];
-    if (chosen && chunkpay.isPremium(chosen)) hls.loadLevel = -1;
-    showMenu();
-    showBriefNotice("Your premium time has ended, so the video continues in standard quality.");
+    if (hasExpired) showBriefNotice("Your premium time has ended, so the video continues in standard quality.");
   };
   setInterval(handleExpiry, STATUS_INTERVAL_MS);
 }

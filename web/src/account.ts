@@ -3,7 +3,7 @@ import { Connection, type ConnectionUser, type StartedConnection } from "./conne
 import { type CoreOptions, type CoreSession, type CoreSwarm, loadCore } from "./core.js";
 import type { EntitlementHolder } from "./entitlement.js";
 import { convertError } from "./errors.js";
-import type { Spender } from "./spends.js";
+import { RefusalCorrector, type Spender } from "./spends.js";
 import { AccountStorage, applyStorageTimeout } from "./storage.js";
 import { ChunkpayError } from "./types.js";
 import type { Balance, Entitlement, Events, Options, Order, Quote, Spent } from "./types.js";
@@ -27,6 +27,7 @@ export class Account {
   readonly #host: AccountHost;
   readonly #options: Options;
   readonly #connectionUser: ConnectionUser;
+  readonly #corrector = new RefusalCorrector();
   /** Resolves once the stored entitlement has been applied, or is known to be unavailable. */
   readonly entitlementLoading: Promise<void>;
   #storage: AccountStorage | undefined;
@@ -54,7 +55,7 @@ export class Account {
       handleClockOffset: (offsetMs) => this.#updateEntitlement((holder) => holder.setClockOffset(offsetMs)),
       reportError: (error) => host.reportError(error),
       reportStatus: (status) => {
-        host.emit("spend", status);
+        host.emit("spend", this.#corrector.recordStatus(status));
         return !host.signal.aborted;
       },
       applySpent: async (spent) => {
@@ -138,6 +139,8 @@ export class Account {
   getQuote(): Promise<Quote> {
     return this.#callLedger(async ({ core }) => {
       const quote = await core.getQuote();
+      const correction = this.#corrector.recordQuote(quote);
+      if (correction) this.#host.emit("spend", correction);
       await this.#applyReply(quote, quote.qualityExpiresAtMs);
       return quote;
     });
@@ -155,7 +158,9 @@ export class Account {
     }
     return this.#callLedger(async ({ core, spender, drainer }) => {
       (await drainer?.findSpender())?.checkIdle();
-      return spender.spend({ purpose, amount }, () => core.spend(purpose, amount, quote));
+      const order: Order = { purpose, amount };
+      if (quote) order.quote = { qualityExpiresAtMs: quote.qualityExpiresAtMs, billSpent: quote.billSpent };
+      return spender.spend(order, () => core.spend(purpose, amount, quote));
     });
   }
 

@@ -26,7 +26,6 @@ export class Cdn {
   #refusesTitleQuery = false;
   /** The last response to a request for the manifest that had Retry-After. */
   #overload = { status: 0, untilMs: 0 };
-  readonly #modifiedTimesMs = new WeakMap<ArrayBuffer, number>();
 
   constructor(options: Options, entitlement: EntitlementHolder, isTrusted: (url: URL) => boolean) {
     this.#entitlement = entitlement;
@@ -88,11 +87,6 @@ export class Cdn {
     }
   }
 
-  /** Returns the Last-Modified time of a result of `fetchManifestFile`, or NaN if its response had none. */
-  getModifiedTimeMs(file: Bytes): number {
-    return this.#modifiedTimesMs.get(file.buffer) ?? NaN;
-  }
-
   async #fetchWithRetries(url: string, isStale: boolean, isPremium: boolean): Promise<Bytes> {
     for (let attempt = 1, delayMs = 0; ; attempt++) {
       delayMs = Math.max(delayMs, this.#overload.untilMs - Date.now());
@@ -131,9 +125,7 @@ export class Cdn {
       const response = await fetch(request, { signal: controller.signal });
       const retryAfter = response.ok ? null : response.headers.get("Retry-After");
       if (retryAfter) this.#overload = { status: response.status, untilMs: Date.now() + parseRetryAfter(retryAfter) };
-      const data = await response.arrayBuffer();
-      this.#modifiedTimesMs.set(data, Date.parse(response.headers.get("Last-Modified") ?? ""));
-      return { status: response.status, url, data };
+      return { status: response.status, url, data: await response.arrayBuffer() };
     } catch {
       return { status: controller.signal.aborted ? TIMEOUT_STATUS : 0, url, data: new ArrayBuffer(0) };
     } finally {

@@ -10,10 +10,10 @@ import { type CoreSession, type CoreStatus, type CoreSwarm, loadCore } from "./c
 import type { Bytes } from "./crypto.js";
 import { deleteEntitlementCookies, EXPIRY_MARGIN_MS } from "./entitlement.js";
 import { convertError, describeUri, ManifestUnavailableError } from "./errors.js";
-import type { Ladder, MediaType } from "./ladder.js";
 import { isVerifiedBuffer, type LoaderHost, TitleLoader } from "./loader.js";
 import { PlaybackMonitor } from "./monitor.js";
 import type { Player, PlayerRequest, PlayerResponse } from "./player.js";
+import { Reloader } from "./premium/reloader.js";
 import {
   convertSettings,
   convertSwarmOptions,
@@ -24,7 +24,18 @@ import {
   mergeSettings,
 } from "./settings.js";
 import { ChunkpayError } from "./types.js";
-import type { Balance, ConnectOptions, Entitlement, Events, Options, Order, Quote, Settings, Spent } from "./types.js";
+import type {
+  Balance,
+  ConnectOptions,
+  Entitlement,
+  Events,
+  LockedRendition,
+  Options,
+  Order,
+  Quote,
+  Settings,
+  Spent,
+} from "./types.js";
 
 const TICK_INTERVAL_MS = 1000;
 /** The size of the module with gzip. */
@@ -49,6 +60,7 @@ export class Chunkpay {
   readonly #lifetime = createAbortController();
   readonly #timer: number | undefined;
   readonly #account: Account;
+  readonly #reloader = new Reloader();
   #settings: Settings;
   /** The one start of the session that no caller needs. It never rejects. */
   #backgroundStart: Promise<unknown> | undefined;
@@ -65,7 +77,6 @@ export class Chunkpay {
   #handover: Promise<unknown> | undefined;
   #player: Player | undefined;
   #monitor: PlaybackMonitor | undefined;
-  #lockedLadder: Ladder | undefined;
 
   /** Downloads and starts the WebAssembly module ahead of the first title, which then reaches peers sooner. */
   static async preload(wasmUrl?: string | URL): Promise<void> {
@@ -94,14 +105,13 @@ export class Chunkpay {
       cache: this.#cache,
       signal: this.#lifetime.signal,
       handleManifestChange: (hasSegment) => (hasSegment ? this.#leaveSwarm() : this.#restartSession()),
-      getEntitlementLoading: () => this.#account.entitlementLoading,
       checkStoredEntitlement: () => this.#account.checkStoredEntitlement(this.#swarm),
       handlePlayheadChange: () => {
         this.#followMedia();
         // A hidden tab may have no tick for a minute.
-        this.#updateBitrateLimit();
+        this.#reloadIfDue();
       },
-      handleRenditionChange: () => this.#updateBitrateLimit(),
+      reloadIfDue: () => this.#reloadIfDue(),
       reportError: (error) => this.#reportError(error),
     };
     this.#loader = new TitleLoader(loaderHost, options, this.#publisherKeys);
@@ -111,7 +121,8 @@ export class Chunkpay {
       getSession: () => this.#getSession(),
       getHandover: () => this.#handover,
       entitlement: this.#loader.entitlement,
-      handleEntitlementChange: () => this.#updateBitrateLimit(),
+      // The WebAssembly module may be the caller, and a reload calls it.
+      handleEntitlementChange: () => void Promise.resolve().then(() => this.#reloadIfDue()),
       emit: (type, detail) => this.#emit(type, detail),
       reportError: (error) => this.#reportError(error),
     };
@@ -124,10 +135,7 @@ export class Chunkpay {
     if (network) addListener(network, "change", () => this.updateSettings({}), this.#lifetime.signal);
   }
 
-  /**
-   * Follows the play position of `hls`, and keeps its automatic quality from the renditions that are locked.
-   * Destroying `hls` closes this object.
-   */
+  /** Follows the play position of `hls`, and reloads it when premium starts or ends. Destroying it closes this object. */
   attach(hls: Hls): void {
     attachHls(this, hls);
   }
@@ -189,12 +197,15 @@ export class Chunkpay {
 
   /** Whether a level of hls.js, or any `{ uri }` of a media playlist, is a premium rendition. */
   isPremium({ uri, audioGroups = [] }: Pick<Level, "uri"> & Partial<Pick<Level, "audioGroups">>): boolean {
-    return this.#loader.isPremiumPlaylist(uri) || this.ladder.hasOnlyPremiumAudio(audioGroups);
+    const { manifest, premium } = this.#loader;
+    return (
+      premium.isPremiumPlaylist(manifest, new URL(uri, document.baseURI)) || premium.hasOnlyPremiumAudio(audioGroups)
+    );
   }
 
-  /** For an adapter: the renditions of the player's top playlist. */
-  get ladder(): Ladder {
-    return this.#loader.ladder;
+  /** The premium renditions that the player's playlist lacks, which a quality menu may offer for sale. */
+  get lockedRenditions(): LockedRendition[] {
+    return this.#loader.premium.lockedRenditions;
   }
 
   /** Reads the account's current balance from the ledger. */
@@ -329,6 +340,7 @@ export class Chunkpay {
   async #stopSession(): Promise<void> {
     this.#lifetime.abort();
     clearInterval(this.#timer);
+    this.#reloader.close();
     this.#session = this.#player = undefined;
     this.#cache.close();
     const handover = (this.#handover = this.#handOverConnection());
@@ -364,20 +376,23 @@ export class Chunkpay {
 
   #sendPlayhead(session = this.#session): void {
     const seconds = this.#loader.timeline.playheadSeconds;
-    if (seconds !== undefined) this.#runInBackground(session?.setPlayhead(seconds));
+    if (seconds !== undefined && !this.#reloader.isReloading) this.#runInBackground(session?.setPlayhead(seconds));
   }
 
-  #updateBitrateLimit(): void {
-    const { entitlement, ladder } = this.#loader;
-    const locked = ladder.hasPremium && entitlement.remainingMs <= EXPIRY_MARGIN_MS ? ladder : undefined;
-    if (!this.#player || locked === this.#lockedLadder) return;
-    const getLimit = (type: MediaType) => (locked?.limits[type] === Infinity ? undefined : locked?.limits[type]);
-    this.#player.limitBitrate(getLimit("video"), getLimit("audio"), (this.#lockedLadder = locked));
+  /** Returns whether a reload is in progress. */
+  #reloadIfDue(): boolean {
+    const { premium } = this.#loader;
+    const startReload = this.#player && premium.isReloadDue && this.#reloader.prepareReload(this.#player);
+    if (startReload) {
+      premium.startReload();
+      startReload();
+    }
+    return this.#reloader.isReloading;
   }
 
   #runTick(): void {
     this.#followMedia();
-    this.#updateBitrateLimit();
+    this.#reloadIfDue();
     if (this.#loader.entitlement.takeDueCheck()) this.#account.refreshEntitlement();
     const [session, { meter, timeline }] = [this.#session, this.#loader];
     if (!session) {
@@ -407,6 +422,8 @@ export class Chunkpay {
   #reportError(error: unknown): void {
     if (this.#lifetime.signal.aborted) return;
     const converted = convertError(error);
+    // An announcement may reach the gateway just after the expiry, which is no error.
+    if (converted.code === "not_entitled" && this.#loader.entitlement.remainingMs <= EXPIRY_MARGIN_MS) return;
     this.#emit("error", converted);
     // The operator may have retired the key that signed the entitlement, or the device's clock may be slow.
     if (["origin_forbidden", "unknown_key"].includes(converted.code) && this.entitlement) this.#account.handleRefusal();

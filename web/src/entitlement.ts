@@ -2,8 +2,8 @@
 import type { Entitlement, Options } from "./types.js";
 
 const COOKIE_NAME = "chunkpay_entitlement";
-/** Automatic quality leaves premium this long before the expiry, because dash.js only repeats a refused request. */
-export const EXPIRY_MARGIN_MS = 10_000;
+/** A player leaves premium this long before the expiry, so that the CDN refuses none of its requests. */
+export const EXPIRY_MARGIN_MS = 5000;
 /** How long an entitlement lasts that the ledger has confirmed, if the only clock at hand says that it has ended. */
 const LEASE_MS = 90_000;
 /** The time by which a reply may be older than its arrival. */

@@ -7,7 +7,6 @@ import type { Bytes } from "./crypto.js";
 import { EntitlementHolder, EXPIRY_MARGIN_MS } from "./entitlement.js";
 import { convertError, describeUri, ManifestUnavailableError, OriginError } from "./errors.js";
 import { filterResponse } from "./interstitials.js";
-import { Ladder } from "./ladder.js";
 import { listSuffixes, TitleLocations } from "./locations.js";
 import { decodeText, getDirectory, type Manifest, verifyFile } from "./manifest.js";
 import { OriginMeter } from "./meter.js";
@@ -19,9 +18,9 @@ import {
   type PlayerRequest,
   type PlayerResponse,
 } from "./player.js";
+import { PremiumFilter } from "./premium/filter.js";
 import { Publication } from "./publication.js";
 import { checkAdvertRange, checkRewrittenRange } from "./ranges.js";
-import { readDashLadder, readHlsLadder, readStitchedLadder } from "./renditions.js";
 import { type Chunks, SegmentAssembler, type SendRequest } from "./segment.js";
 import { StitchedKeys } from "./stitched-keys.js";
 import { Timeline } from "./timeline.js";
@@ -29,10 +28,7 @@ import { ChunkpayError, type Options } from "./types.js";
 
 const WHOLE_FILE = { start: 0, end: Infinity };
 const MANIFEST_OUTAGE_RETRY_DELAY_MS = 1000;
-/**
- * The longest that the repeat of a request waits for the refresh of the browser's cache or of the manifest, and that a
- * playlist waits for the stored entitlement.
- */
+/** The longest that a request waits for the refresh of the browser's cache or of the manifest, or for a reload. */
 const REFRESH_TIMEOUT_MS = 5000;
 const ENTITLEMENT_CHECK_TIMEOUT_MS = 2000;
 /** Matches a line of an HLS playlist that is a relative path. */
@@ -54,12 +50,11 @@ export interface LoaderHost {
   readonly signal: AbortSignal;
   /** A later publication has replaced the manifest. `hasSegment` is false if the player has yet to ask for a segment. */
   handleManifestChange(hasSegment: boolean): void;
-  /** It resolves once the stored entitlement, if any, has been applied. */
-  getEntitlementLoading(): Promise<void>;
-  /** Drops a stored entitlement that has ended by a gateway's clock. It never rejects. */
+  /** Applies the stored entitlement, unless it has ended by a gateway's clock. It never rejects. */
   checkStoredEntitlement(): Promise<void>;
   handlePlayheadChange(): void;
-  handleRenditionChange(): void;
+  /** Reloads the player if its top playlist is outdated, and returns whether a reload is in progress. */
+  reloadIfDue(): boolean;
   reportError(error: unknown): void;
 }
 
@@ -68,8 +63,7 @@ export class TitleLoader {
   readonly entitlement: EntitlementHolder;
   readonly meter = new OriginMeter();
   readonly timeline = new Timeline();
-  /** The renditions of the top playlist, if the title has premium ones. */
-  ladder = new Ladder();
+  readonly premium: PremiumFilter;
 
   readonly #host: LoaderHost;
   readonly #options: Options;
@@ -82,7 +76,6 @@ export class TitleLoader {
   #cacheRefreshing: Promise<unknown> | undefined;
   /** Whether the player has a playlist, from which all its other URLs follow. */
   #hasPlaylist = false;
-  #topPlaylist: { url: URL; response: HttpResponse } | undefined;
   /** The text of the player's current top playlist, if that is the title's and has content steering. */
   #steeredPlaylist: string | undefined;
 
@@ -96,6 +89,7 @@ export class TitleLoader {
     );
     const { advertHosts = [], mapUrl } = options.rewrittenPlaylists ?? {};
     this.#locations = new TitleLocations(this.cdn.titleUrl, advertHosts, mapUrl);
+    this.premium = new PremiumFilter(this.entitlement, this.#locations, options.rewrittenPlaylists !== undefined);
     this.#stitchedKeys = new StitchedKeys(this.cdn, this.#locations, advertHosts);
     this.#assembler = new SegmentAssembler(host.cache);
   }
@@ -111,13 +105,7 @@ export class TitleLoader {
   async #applyManifest(manifest: Manifest, isReplacement: boolean): Promise<void> {
     for (const base of manifest.baseUrls) this.#locations.addBase(new URL(base, this.cdn.titleUrl));
     if (isReplacement) this.#host.handleManifestChange(this.#publication.hasSegment);
-    await this.#readLadder(manifest).catch((error: unknown) => this.#host.reportError(error));
-  }
-
-  isPremiumPlaylist(url: string): boolean {
-    return this.#locations
-      .listPaths(new URL(url, document.baseURI))
-      .some((path) => this.manifest?.isPremiumTrack(path));
+    await this.premium.applyManifest(manifest).catch((error: unknown) => this.#host.reportError(error));
   }
 
   /** It never rejects: a failure is a response with its status, as from the origin. */
@@ -134,11 +122,13 @@ export class TitleLoader {
         return response;
       },
     };
+    const token = this.entitlement.current?.token;
     let response: HttpResponse;
     try {
       // Unless playlists are rewritten, only a signed one or the page can have named an interstitial.
       if (request.isInterstitial && !this.#options.rewrittenPlaylists) response = await this.#send(request);
       else response = await (request.kind === "playlist" ? this.#loadPlaylist(request) : this.#loadSegment(request));
+      if ([401, 403].includes(response.status)) await this.#leavePremium(request, response, token);
       if (!isSuccess(response) && !request.signal.aborted)
         this.#host.reportError(new OriginError(request.url, response.status));
     } catch (cause) {
@@ -150,6 +140,21 @@ export class TitleLoader {
     verifiedBuffers.add(response.data);
     const durationMs = this.meter.estimateDurationMs(response.data.byteLength) ?? performance.now() - startedAt;
     return { ...response, original: sent.has(response) ? response : undefined, durationMs: Math.max(durationMs, 1) };
+  }
+
+  /**
+   * If the CDN has refused a premium file, this reloads the player without premium renditions. It then withholds the
+   * refusal until the player abandons the request, since some players stop for good at a refusal.
+   */
+  async #leavePremium(request: PlayerRequest, { status }: HttpResponse, token: string | undefined): Promise<void> {
+    const [path] = this.#locations.listPaths(new URL(request.url));
+    if (path === undefined || request.signal.aborted || !(await this.manifest?.mayPremiumNeed(path))) return;
+    this.premium.recordRefusal(token);
+    if (!this.#host.reloadIfDue()) return;
+    // The expiry of an entitlement is no error.
+    if (this.entitlement.current) this.#host.reportError(new OriginError(request.url, status));
+    if (!(request.signal.aborted as boolean))
+      await waitForRefresh(new Promise((resolve) => request.signal.addEventListener("abort", resolve)));
   }
 
   /** Runs `verify` until the manifest is available. A player does not know of its files, so their outage must not use up its retries. */
@@ -178,6 +183,8 @@ export class TitleLoader {
 
   /** After a new publication, a cache may hold the old playlist or manifest. Some players never repeat a first playlist. */
   async #loadPlaylist(request: PlayerRequest): Promise<HttpResponse> {
+    const reloaded = this.premium.deliverAgain(new URL(request.url));
+    if (reloaded) return reloaded;
     try {
       return await this.#loadPlaylistOnce(request);
     } catch (error) {
@@ -205,17 +212,20 @@ export class TitleLoader {
         if (manifest === this.manifest) return manifest;
       }
     });
-    if (!this.#hasPlaylist) {
-      this.#topPlaylist = { url, response: { ...response, data: response.data.slice(0) } };
-      await this.#retryDuringOutage(request, () => this.#readLadder(manifest));
-      // A player may keep its first codec or audio for the whole playback.
-      if (this.ladder.hasPremiumCodec || this.ladder.limits.audio < Infinity)
-        await waitForRefresh(this.#host.getEntitlementLoading());
-      // Some players stop for good if their first request is refused.
-      if (this.ladder.hasPremium)
-        await waitForRefresh(this.#host.checkStoredEntitlement(), ENTITLEMENT_CHECK_TIMEOUT_MS);
-      this.#hasPlaylist = true;
-    }
+    const checked = await this.#restrictStitchedPlaylist(request, manifest, response);
+    // Without the wait, a viewer with an entitlement would start with a reload.
+    if (!this.#hasPlaylist && manifest.hasPremiumTrack)
+      await waitForRefresh(this.#host.checkStoredEntitlement(), ENTITLEMENT_CHECK_TIMEOUT_MS);
+    const isTop = await this.#retryDuringOutage(request, () => this.premium.addPlaylist(manifest, url, checked));
+    this.#hasPlaylist = true;
+    return (isTop && this.premium.deliver(checked)) || checked;
+  }
+
+  async #restrictStitchedPlaylist(
+    request: PlayerRequest,
+    manifest: Manifest,
+    response: HttpResponse,
+  ): Promise<HttpResponse> {
     const advertHosts = this.#options.rewrittenPlaylists?.advertHosts;
     if (!advertHosts) return response;
     const filtered = filterResponse(response, advertHosts, (error) => this.#host.reportError(error));
@@ -255,21 +265,6 @@ export class TitleLoader {
     const directory = getDirectory(this.#locations.listPaths(responseUrl)[0] ?? path);
     if (directory !== getDirectory(path) && this.manifest?.hasPlaylistIn(directory))
       throw new ChunkpayError("integrity", `${path} was loaded from the directory "${directory}" of another rendition`);
-  }
-
-  async #readLadder(manifest: Manifest): Promise<void> {
-    if (!this.#topPlaylist || (!manifest.hasPremiumTrack && !this.ladder.hasPremium)) return;
-    const { url, response } = this.#topPlaylist;
-    const isPremiumRepresentation = (name: string) =>
-      this.#locations.listPaths(url).some((path) => manifest.isPremiumTrack(`${path}#${name}`));
-    const isPremiumPlaylist = (uri: string) => this.isPremiumPlaylist(new URL(uri, response.url).href);
-    const isPremiumFile = (url: URL) => manifest.hasPremiumFile(this.#locations.listPaths(url));
-    const text = decodeText(response.data);
-    if (/^\s*#EXTM3U/.test(text)) this.ladder = readHlsLadder(text, response.url, isPremiumPlaylist);
-    else if (this.#options.rewrittenPlaylists)
-      this.ladder = await readStitchedLadder(text, response.url, isPremiumFile);
-    else this.ladder = await readDashLadder(text, isPremiumRepresentation);
-    this.#host.handleRenditionChange();
   }
 
   async #loadSegment(request: PlayerRequest): Promise<HttpResponse> {

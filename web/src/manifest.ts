@@ -16,6 +16,8 @@ const PAGE_NAME_BYTES = 16;
 const PAGE_LENGTH = 256;
 /** The prefix of the name of a track that declares a URL of the title's directory. */
 const BASE_PREFIX = "base:";
+/** Matches the name of the last track if that holds the publication number, and the ID of the title's content. */
+const PUBLICATION_PATTERN = /^publication:(\d+):([0-9a-f]{64})$/;
 const TRACK_KINDS = [undefined, "video", "audio", "subtitles", "auxiliary"] as const;
 
 /** Returns a file of the manifest, which is not yet verified. With `isStale`, it bypasses the browser's cache. */
@@ -106,8 +108,20 @@ export class Manifest {
       .map(({ name }) => name.slice(BASE_PREFIX.length));
   }
 
-  isSamePublication(other: Manifest): boolean {
-    return areEqual(this.root, other.root);
+  /** It is higher for a later publication, and 0 for one of release 0.5.0 or earlier. */
+  get publicationNumber(): number {
+    return Number(this.#publicationLabel?.[1] ?? 0);
+  }
+
+  get #publicationLabel(): RegExpExecArray | null {
+    const last = this.tracks[this.tracks.length - 1];
+    return last?.kind === "auxiliary" ? PUBLICATION_PATTERN.exec(last.name) : null;
+  }
+
+  /** Whether both list the same chunks, whatever their publication numbers are. */
+  hasSameContent(other: Manifest): boolean {
+    const id = this.#publicationLabel?.[2];
+    return id === undefined ? areEqual(this.root, other.root) : id === other.#publicationLabel?.[2];
   }
 
   get hasPremiumTrack(): boolean {

@@ -1,17 +1,21 @@
 // The interface between the player-neutral core and an adapter.
-import type { Ladder } from "./ladder.js";
 
 /** What the core needs from a player. */
 export interface Player {
   getMedia(): HTMLMediaElement | null | undefined;
   /**
-   * Keeps automatic quality below the video renditions that declare `lockedBitsPerSecond` or more, or lifts
-   * the limit. It is called before the player parses the playlist, and whenever a value changes.
-   * `lockedAudioBitsPerSecond` is the same for the audio Representations of an MPD. A free rendition may be above
-   * a premium one, so a player that can exclude single renditions excludes the premium ones of `lockedLadder` instead.
+   * Captures the position and the viewer's tracks, because the entitlement has started or ended, and the top playlist
+   * has changed with it. It returns undefined if the player cannot reload now, as during an advert, and is then called
+   * again each second. Without this method, a change takes effect when the page next loads the source.
    */
-  limitBitrate(lockedBitsPerSecond: number | undefined, lockedAudioBitsPerSecond?: number, lockedLadder?: Ladder): void;
+  prepareReload?(): Reload | undefined;
 }
+
+/**
+ * Loads the current source again, with the captured state. It is called again if the playlist changes before the first
+ * frame. `signal` aborts at that call, or when the title closes.
+ */
+export type Reload = (signal: AbortSignal) => void;
 
 /**
  * A page can replace the hook by which an adapter loads, so the adapter checks each segment that its player has loaded

@@ -12,8 +12,8 @@ export class Publication {
   hasSegment = false;
 
   #manifest: Manifest | undefined;
-  /** The Last-Modified time of its root, or NaN. A manifest itself has no date. */
-  #modifiedTimeMs = NaN;
+  /** The highest publication number that a manifest with its content has had. */
+  #publicationNumber = 0;
   /** Undefined after a failure, so that the next caller tries again. */
   #loading: Promise<Manifest> | undefined;
   /** Whether the browser's cache may hold a manifest of an earlier publication. */
@@ -68,16 +68,18 @@ export class Publication {
   async #openManifest(isStale: boolean): Promise<Manifest> {
     const fetchFile = (path: string, isStale: boolean) => this.cdn.fetchManifestFile(path, isStale);
     const manifest = await Manifest.open(fetchFile, this.title, this.publisherKeys, isStale);
-    if (this.#manifest?.isSamePublication(manifest)) return this.#manifest;
-    const modifiedTimeMs = this.cdn.getModifiedTimeMs(manifest.root);
-    // A stale edge of the CDN may answer with an earlier publication. The comparison is false if either time is NaN.
-    const isLater = modifiedTimeMs > this.#modifiedTimeMs;
+    // A stale edge of the CDN may answer with an earlier publication.
+    const isLater = manifest.publicationNumber > this.#publicationNumber;
+    if (this.#manifest?.hasSameContent(manifest)) {
+      if (isLater) this.#publicationNumber = manifest.publicationNumber;
+      return this.#manifest;
+    }
     if (this.#manifest && this.hasSegment && !isLater) return this.#manifest;
     // The loop also covers the chunks that the player receives while it runs.
     for (const chunk of this.#requiredChunks)
       if (!(await manifest.hasChunk(chunk).catch(() => false)) && this.#manifest) return this.#manifest;
     const isReplacement = this.#manifest !== undefined;
-    [this.#manifest, this.#modifiedTimeMs] = [manifest, modifiedTimeMs];
+    [this.#manifest, this.#publicationNumber] = [manifest, manifest.publicationNumber];
     if (this.hasSegment) this.#loading = Promise.resolve(manifest);
     await this.applyManifest(manifest, isReplacement);
     return manifest;

@@ -1,7 +1,7 @@
 // The spends of one wallet, of which at most one is pending.
 import type { CoreConnection } from "./core.js";
 import { convertError } from "./errors.js";
-import { ChunkpayError, type Order, type SpendStatus, type Spent } from "./types.js";
+import { ChunkpayError, type Order, type Quote, type SpendStatus, type Spent } from "./types.js";
 
 export interface SpendObserver {
   /** Runs before the state `completed` is reported. */
@@ -14,6 +14,38 @@ export interface SpendObserver {
 function classifyFailure(order: Order, error: ChunkpayError, isPending: boolean): SpendStatus {
   if (isPending) return { ...order, state: "pending" };
   return { ...order, state: error.code === "unknown" ? "unknown" : "refused", error };
+}
+
+/**
+ * A spend that never left is refused without the ledger, so the refusal cannot tell that another tab or device has
+ * bought from the same quote. The viewer would try again from a new quote, and pay twice. So this class corrects the
+ * refusal as soon as a quote shows that purchase.
+ */
+export class RefusalCorrector {
+  #status: SpendStatus | undefined;
+  #quote: Quote | undefined;
+
+  /** Returns the status to report in place of `status`. */
+  recordStatus(status: SpendStatus): SpendStatus {
+    this.#status = status;
+    return this.#takeCorrection() ?? status;
+  }
+
+  /** Returns the status that replaces the last one, if `quote` has made that wrong. */
+  recordQuote(quote: Quote): SpendStatus | undefined {
+    this.#quote = quote;
+    return this.#takeCorrection();
+  }
+
+  #takeCorrection(): SpendStatus | undefined {
+    const [status, latest] = [this.#status, this.#quote];
+    if (status?.error?.code !== "unavailable" || !status.quote || !latest) return undefined;
+    const field = status.purpose === "quality" ? "qualityExpiresAtMs" : "billSpent";
+    if (latest[field] <= status.quote[field]) return undefined;
+    const message = `${field} has risen from ${status.quote[field]} to ${latest[field]} since the quote of the spend`;
+    this.#status = { ...status, error: new ChunkpayError("already_purchased", message) };
+    return this.#status;
+  }
 }
 
 /** What holds the wallet. */

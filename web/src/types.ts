@@ -145,6 +145,8 @@ export interface Spent {
 export interface Order {
   purpose: "quality" | "bill";
   amount: number;
+  /** What the account had bought according to the quote of the spend, if that had one. */
+  quote?: Pick<Quote, "qualityExpiresAtMs" | "billSpent">;
 }
 
 /** What the account has bought, on any device, and what it can buy now. Amounts are in micro-credits. */
@@ -174,6 +176,14 @@ export interface SpendStatus extends Order {
   state: "pending" | "completed" | "refused" | "unknown";
   /** The cause of `refused` and `unknown`. */
   error?: ChunkpayError;
+}
+
+/** A premium rendition that the player's playlist lacks, as far as the playlist describes it. */
+export interface LockedRendition {
+  type: "video" | "audio" | "subtitles";
+  bitsPerSecond: number | undefined;
+  height: number | undefined;
+  language: string | undefined;
 }
 
 /** The totals of a {@link Seeder}. */

@@ -1,12 +1,10 @@
 // The adapters on versions of the players that the browser tests do not have.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { setImmediate as flushMicrotasks } from "node:timers/promises";
 import { importSource } from "./source.js";
 
 const { attachDash } = await importSource("adapters/dash.ts");
 const { attachVideojs } = await importSource("adapters/videojs.ts");
-const { Ladder } = await importSource("ladder.ts");
 
 const createChunkpay = (load) => ({ isSupported: true, attachPlayer() {}, load });
 
@@ -26,45 +24,6 @@ test("dash.js without getExternalSubtitles loads subtitles through chunkpay", ()
   assert.deepEqual(urls, ["en.vtt"]);
 });
 
-for (const isIndexAvailable of [true, false]) {
-  test(`dash.js 5.2 ${isIndexAvailable ? "unlocks a premium file once it has" : "keeps a premium file locked without"} its index`, async () => {
-    const [extensions, maxBitrate, requestedIds] = [{}, {}, []];
-    let hooks;
-    const chunkpay = { isSupported: true, attachPlayer: (player) => (hooks = player) };
-    attachDash(chunkpay, {
-      on() {},
-      destroy() {},
-      extend: (name, create) => (extensions[name] = create),
-      getVersion: () => "5.2.1",
-      getSettings: () => ({}),
-      updateSettings: ({ streaming }) => Object.assign(maxBitrate, streaming.abr.maxBitrate),
-    });
-    const representations = [1000, 9001].map((bandwidth, id) => ({
-      id,
-      bandwidth,
-      mediaInfo: { type: "video" },
-      hasSegments: () => false,
-    }));
-    const parent = {
-      getCurrentRepresentation: () => representations[0],
-      async updateData(available) {
-        requestedIds.push(available.map(({ id }) => id));
-        await Promise.resolve();
-        for (const one of available) if (one.id === 0 || isIndexAvailable) one.segments = [{}];
-      },
-    };
-    hooks.limitBitrate(9001, undefined, new Ladder("dash", [], { video: 9001, audio: Infinity }));
-    await extensions.RepresentationController?.call({ parent }).updateData(representations, true, 0);
-    assert.deepEqual(requestedIds, [[0]]);
-
-    chunkpay.entitlement = {};
-    hooks.limitBitrate(undefined);
-    assert.equal(maxBitrate.video, 9);
-    await flushMicrotasks();
-    assert.deepEqual([requestedIds[1], maxBitrate.video], [[0, 1], isIndexAvailable ? -1 : 9]);
-  });
-}
-
 test("destroying dash.js closes chunkpay after its methods have been assigned again", () => {
   const calls = [];
   const player = { on() {}, extend() {}, destroy: () => calls.push("first") };
@@ -72,30 +31,4 @@ test("destroying dash.js closes chunkpay after its methods have been assigned ag
   Object.assign(player, { destroy: () => calls.push("second") });
   player.destroy();
   assert.deepEqual(calls, ["close", "second"]);
-});
-
-test("dash.js keeps a limit that the page has set while premium was locked", () => {
-  const maxBitrate = {};
-  let hooks;
-  attachDash(
-    { isSupported: true, attachPlayer: (player) => (hooks = player) },
-    {
-      on() {},
-      destroy() {},
-      extend() {},
-      getVersion: () => "5.3.0",
-      getSettings: () => ({ streaming: { abr: { maxBitrate } } }),
-      updateSettings: ({ streaming }) => Object.assign(maxBitrate, streaming.abr.maxBitrate),
-    },
-  );
-  for (const [pageLimitKbps, expectedKbps] of [
-    [undefined, -1],
-    [5, 5],
-  ]) {
-    hooks.limitBitrate(9001, undefined, new Ladder("dash", [], { video: 9001, audio: Infinity }));
-    assert.equal(maxBitrate.video, 9);
-    if (pageLimitKbps) maxBitrate.video = pageLimitKbps;
-    hooks.limitBitrate(undefined);
-    assert.equal(maxBitrate.video, expectedKbps);
-  }
 });

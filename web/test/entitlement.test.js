@@ -162,14 +162,30 @@ describe("a page's entitlement", { skip: findSkipReason("chrome"), concurrency: 
     });
   }
 
-  test("expected failure, K280: is used after its end, if the clock is slow and no gateway answers", async (t) => {
-    const viewer = await revisitWithSlowClock(t, "dash", () => {
-      const { fetch } = window;
-      window.fetch = (input, init) =>
-        init?.method === "HEAD" ? Promise.reject(new TypeError("unreachable")) : fetch(input, init);
-      WebSocket.prototype.send = () => undefined;
+  for (const player of ["dash", "shaka", "hls", "videojs"]) {
+    test(`is given up by player ${player} at a refusal, if the clock is slow and no gateway answers`, async (t) => {
+      const viewer = await revisitWithSlowClock(t, player, () => {
+        const { fetch } = window;
+        window.fetch = (input, init) =>
+          init?.method === "HEAD" ? Promise.reject(new TypeError("unreachable")) : fetch(input, init);
+        WebSocket.prototype.send = () => undefined;
+      });
+      await viewer.waitUntil("it is refused", () => viewer.cdn.requests.some(({ status }) => status === 403));
+      await viewer.waitForPosition(1);
+      assert.deepEqual([viewer.state.videoHeight < PREMIUM_HEIGHT, viewer.state.fatalErrors], [true, []]);
     });
-    await viewer.waitUntil("it requests a premium segment", () => viewer.cdn.requests.some(isPremiumSegment));
+  }
+
+  test("ends without an error in a player that is paused on a premium rendition", async (t) => {
+    const viewer = await (await createViewer(t)).open(browser);
+    await viewer.waitUntil("it is connected", ({ statistics }) => statistics?.connected);
+    await site.cluster.run("grant-quality", viewer.account, "15s", "--reference", viewer.account);
+    const { qualityExpiresAtMs } = await viewer.page.evaluate(() => window.chunkpay.getQuote());
+    await waitForHeight(viewer, PREMIUM_HEIGHT);
+    viewer.run("pause");
+    // A gateway visits each viewer every 8 s.
+    await viewer.waitUntil("premium has ended", () => Date.now() > qualityExpiresAtMs + 9000);
+    assert.deepEqual([viewer.state.errors, viewer.state.fatalErrors], [[], []]);
   });
 
   for (const [name, title, refusedPattern] of [
@@ -211,7 +227,7 @@ describe("a page's entitlement", { skip: findSkipReason("chrome"), concurrency: 
       await viewer.waitUntil("it is connected", ({ statistics }) => statistics?.connected);
       await site.cluster.run("grant-quality", viewer.account, "1h", "--reference", viewer.account);
       await viewer.page.evaluate(() => window.chunkpay.getQuote());
-      const getTrackIndex = () => viewer.page.evaluate(() => window.player.getCurrentTrackFor("video").index);
+      const getTrackIndex = () => viewer.page.evaluate(() => window.player.getCurrentTrackFor("video")?.index);
       await viewer.waitUntil("it selects the premium track", async () => (await getTrackIndex()) === 1);
       if (choosesFree)
         await viewer.page.evaluate(() => window.player.setCurrentTrack(window.player.getTracksFor("video")[0]));
@@ -249,7 +265,7 @@ describe("a page's entitlement", { skip: findSkipReason("chrome"), concurrency: 
     ["reuses the title's IDs", [0, 1, 2], "main.mpd#2"],
     ["renumbers the title's period", [0], "main.mpd#2 period=1"],
   ]) {
-    test(`limits only the premium rendition of a stitched MPD whose advert ${name}`, async (t) => {
+    test(`removes only the premium rendition of a stitched MPD whose advert ${name}`, async (t) => {
       const options = { rewrittenPlaylists: { advertHosts: ["ads.invalid"] } };
       const title = `stitched-${advertIds.length}`;
       await publishTitle(site.cluster, title, {
@@ -267,13 +283,19 @@ describe("a page's entitlement", { skip: findSkipReason("chrome"), concurrency: 
           ? { alter: (data) => `${data}`.replace("<Period", `${period}$&`) }
           : intercept(request);
       await (await viewer.open(browser)).waitUntil("it plays", ({ videoHeight }) => videoHeight);
-      const readLimit = () => window.player.getSettings().streaming.abr.maxBitrate.video;
-      assert.equal(await viewer.page.evaluate(readLimit), 3999.999);
+      const listBitrates = () => [
+        window.player.getRepresentationsByType("video").map(({ bandwidth }) => bandwidth),
+        window.chunkpay.lockedRenditions.map(({ bitsPerSecond }) => bitsPerSecond),
+      ];
+      assert.deepEqual(await viewer.page.evaluate(listBitrates), [[400e3, 1500e3], [4000e3]]);
     });
   }
 
   test("goes with the probe of video.js for a SegmentBase", async (t) => {
-    await publishTitle(site.cluster, "indexed", { form: "indexed", flags: ["--premium", "main.mpd#0"] });
+    await publishTitle(site.cluster, "indexed", {
+      form: "indexed",
+      flags: ["--premium", "main.mpd#0", "--premium", "main.mpd#1"],
+    });
     const viewer = await createViewer(t, { player: "videojs", format: "dash", title: "indexed" });
     let releasePlaylist;
     const purchase = new Promise((resolve) => (releasePlaylist = resolve));

@@ -310,7 +310,7 @@ describe(
     });
 
     addTests(
-      "expected failure, K34: the server of an advert chooses its bytes",
+      "the server of an advert chooses its bytes, and none of the title's",
       [["hls", "hls"]],
       {},
       async (viewer) => {
@@ -318,13 +318,22 @@ describe(
         const edits = editMediaPlaylists((text, name) => insertAdvert(text, name, `${cdn.url}/adverts`));
         await publishTitle(site.cluster, account, { form: "short", edits });
         [config.url, config.options.title] = [config.url.replace("short", account), account];
+        const forgeTitle = ({ path }) => ({
+          alter: path.includes("stream0") && parseSegmentNumber(path) === FORGED_SEGMENT && addMarker,
+        });
         cdn.intercept = async ({ path }) => {
-          if (!path.startsWith("/adverts/")) return undefined;
+          if (!path.startsWith("/adverts/")) return forgeTitle({ path });
           const body = await readFile(join(adverts.directory, basename(path)));
           return { body: path.includes("chunk-stream0") ? addMarker(body) : body };
         };
-        await waitForForgery(await viewer.open(browser), ({ errors }) => errors.length > 0);
-        assert.ok(viewer.state.forgedAppendCount > 0);
+        await playUntilForgery(
+          viewer,
+          ({ forgedAppendCount, bufferedEnd }) => forgedAppendCount > 0 && bufferedEnd > 10,
+        );
+        const advertAppendCount = viewer.state.forgedAppendCount;
+        await viewer.waitUntil("it refuses the title's forged segment", () => viewer.errorCodes.includes("integrity"));
+        await sleep(1000);
+        assert.equal(viewer.state.forgedAppendCount, advertAppendCount);
       },
     );
 

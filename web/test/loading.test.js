@@ -294,7 +294,7 @@ describe("a page's loading", { skip: findSkipReason("chrome"), concurrency: 4 },
     });
   }
 
-  test("expected failure, K19: a page does not leave a hung address of its only gateway name", async (t) => {
+  test("a page plays from the origin while the first address of its only gateway name hangs", async (t) => {
     // Chromium resolves localhost to ::1 and 127.0.0.1, in this order.
     const proxy = await GatewayProxy.start(site.cluster);
     const { port } = new URL(proxy.url);
@@ -318,6 +318,8 @@ describe("a page's loading", { skip: findSkipReason("chrome"), concurrency: 4 },
       ({ statistics }) => sockets.length > 1 || statistics?.connected,
     );
     assert.deepEqual(proxy.requests, []);
+    await viewer.waitForPosition(viewer.state.currentTime + 1);
+    assert.deepEqual(viewer.state.fatalErrors, []);
     // The second address works, as the page finds once the first refuses connections.
     stopHungServer();
     await viewer.waitUntil("it is connected", ({ statistics }) => statistics?.connected);

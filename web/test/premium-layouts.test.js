@@ -3,7 +3,6 @@ import assert from "node:assert/strict";
 import { cp, mkdtemp, readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import { findSkipReason, launchBrowser } from "./browser.js";
 import { makeOnce, runProgram } from "./cluster.js";
 import { FORMATS, Site } from "./site/site.js";
@@ -49,6 +48,15 @@ function formatAudioPlaylist() {
       )
       .join("");
   return `#EXTM3U\n${formatGroup(2, 192_000)}${formatGroup(3, 64_000)}`;
+}
+
+/** The default language of the only audio group is premium. */
+function formatLanguagePlaylist() {
+  const formatAudio = (index, language, isDefault) =>
+    `#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="${language}",LANGUAGE="${language}",DEFAULT=${isDefault},URI="media_${index}.m3u8"\n`;
+  const attributes = 'RESOLUTION=96x54,CODECS="avc1.42c00d,mp4a.40.2",AUDIO="a"';
+  const variants = [300_000, 900_000].map((bandwidth, index) => formatVariant(index, bandwidth, attributes));
+  return `#EXTM3U\n${formatAudio(2, "en", "YES")}${formatAudio(3, "fr", "NO")}${variants.join("")}`;
 }
 
 /** Moves Representation 2 into a first AdaptationSet, which differs from the next only in its Representations. */
@@ -103,6 +111,16 @@ describe("a premium layout", { skip: findSkipReason("chrome"), concurrency: 6 },
     const audio = { command: AUDIO_COMMAND, playlist: formatAudioPlaylist(), premiumIndexes: [2] };
     await publishLayout(cluster, "audio-in-one-set", { ...audio, sets: ["v", "a"] });
     await publishLayout(cluster, "audio-in-two-sets", { ...audio, sets: ["v", "2", "3"] });
+    await publishLayout(cluster, "premium-language", {
+      ...audio,
+      sets: ["v", "2", "3"],
+      playlist: formatLanguagePlaylist(),
+      editMpd: (text) =>
+        text
+          .replace('<AdaptationSet id="1"', '$& lang="en" selectionPriority="2"')
+          .replace('<AdaptationSet id="2"', '$& lang="fr"')
+          .replace('"192000"', '"64000"'),
+    });
   });
   after(async () => {
     await site?.stop();
@@ -174,7 +192,7 @@ describe("a premium layout", { skip: findSkipReason("chrome"), concurrency: 6 },
       });
     }
 
-    for (const title of ["audio-in-one-set", ...(format === "dash" ? ["audio-in-two-sets"] : [])]) {
+    for (const title of ["audio-in-one-set", "premium-language", ...(format === "dash" ? ["audio-in-two-sets"] : [])]) {
       test(`${player} with ${format} plays the free audio of ${title}`, async (t) => {
         const viewer = await openViewer(t, { title, player, format, ...configureEstimate(20e6) }, /chunk-stream2/);
         await waitForRequest(viewer, /chunk-stream1/);
@@ -247,22 +265,16 @@ describe("a premium layout", { skip: findSkipReason("chrome"), concurrency: 6 },
     await viewer.waitForPosition(0.1);
     await site.cluster.run("deposit", viewer.account, 1_000_000);
     await viewer.page.evaluate(() => window.chunkpay.spend("quality", 500_000));
-    const listHeights = () => {
-      const variants = window.player.getManifest().variants;
-      const criteria = window.player.getConfiguration().adaptationSetCriteriaFactory();
-      criteria.configure({ preferredAudio: [], preferredVideo: [], codecSwitchingStrategy: "reload" });
-      // Of two codecs with equally many variants, Shaka takes the first.
-      const sorted = [...variants].sort((left, right) => left.bandwidth - right.bandwidth);
-      return Array.from(criteria.create(sorted).values(), ({ video }) => video.height);
-    };
-    assert.ok((await viewer.page.evaluate(listHeights)).includes(72));
+    const isOffered = () => window.player.getVariantTracks().some(({ videoCodec }) => videoCodec.startsWith("vp09"));
+    await viewer.waitUntil("it has reloaded", () => viewer.page.evaluate(isOffered));
+    await viewer.waitUntil("it shows the best size", ({ videoHeight }) => videoHeight === 72);
   });
 
-  /** Like `openViewer`, and waits until the page requests a premium segment with an entitlement of 30 s. */
+  /** Like `openViewer`, and waits until the page requests a premium segment with an entitlement of 20 s. */
   async function openEntitledViewer(t, config, premiumPattern) {
     const viewer = await openViewer(t, config, premiumPattern);
     await viewer.waitUntil("it is connected", ({ statistics }) => statistics?.connected);
-    await site.cluster.run("grant-quality", viewer.account, "30s", "--reference", viewer.account);
+    await site.cluster.run("grant-quality", viewer.account, "20s", "--reference", viewer.account);
     viewer.expiresAtMs = (await viewer.page.evaluate(() => window.chunkpay.getQuote())).qualityExpiresAtMs;
     // A player may keep the codec with which it has started.
     await viewer.page.reload();
@@ -280,6 +292,7 @@ describe("a premium layout", { skip: findSkipReason("chrome"), concurrency: 6 },
     test(`${player} with ${format} moves from a premium codec to the free one before the entitlement ends`, async (t) => {
       const config = { title: "lower-codec", player, format, ...configureEstimate(20e6) };
       config.hlsConfig.videoPreference = { videoCodec: "vp09" };
+      config.shakaConfig.preferredVideo = [{ codec: "vp09" }];
       const viewer = await openEntitledViewer(t, config, /chunk-stream[23]/);
       await viewer.waitUntil("premium has ended", () => Date.now() > viewer.expiresAtMs);
       viewer.cdn.requests.length = 0;
@@ -290,20 +303,17 @@ describe("a premium layout", { skip: findSkipReason("chrome"), concurrency: 6 },
   }
 
   for (const dontChooseCodecs of [true, false]) {
-    const name = dontChooseCodecs
-      ? "Shaka plays the free codec with dontChooseCodecs, although the page prefers the premium one"
-      : "expected failure, K248: Shaka drops the free codec if the page prefers the premium one";
-    test(name, async (t) => {
+    test(`Shaka plays the free codec although the page prefers the premium one, with dontChooseCodecs ${dontChooseCodecs}`, async (t) => {
       const shakaConfig = { preferredVideo: [{ codec: "vp09" }], streaming: { dontChooseCodecs } };
       const config = { title: "lower-codec", player: "shaka", format: "dash", shakaConfig };
       const viewer = await openViewer(t, config, /chunk-stream[23]/);
       await waitForRequest(viewer, /chunk-stream/);
       const { path } = viewer.cdn.requests.find(({ path }) => path.includes("chunk-stream"));
-      assert.match(path, dontChooseCodecs ? /stream[01]/ : /stream[23]/);
+      assert.match(path, /stream[01]/);
     });
   }
 
-  test("expected failure, K248: a free Representation above a premium one is locked if the periods differ", async (t) => {
+  test("a free Representation above a premium one plays although the periods differ", async (t) => {
     const addPeriod = (text) =>
       text.replace(
         /<Period[^]*<\/Period>/,
@@ -312,21 +322,27 @@ describe("a premium layout", { skip: findSkipReason("chrome"), concurrency: 6 },
       );
     const flags = ["--premium", "media_0.m3u8"];
     await publishTitle(site.cluster, "periods", { form: "ladder", edits: { "main.mpd": addPeriod }, flags });
-    const viewer = await openViewer(t, { title: "periods", player: "dash" }, /chunk-stream0/);
+    const viewer = await openViewer(
+      t,
+      { title: "periods", player: "dash", ...configureEstimate(20e6) },
+      /chunk-stream0/,
+    );
+    await waitForRequest(viewer, /chunk-stream2/);
     await viewer.waitForPosition(0.1);
-    const listLocked = () => [400e3, 1500e3, 4000e3].filter((rate) => window.chunkpay.ladder.isPremium("video", rate));
-    assert.deepEqual(await viewer.page.evaluate(listLocked), [400e3, 4000e3]);
     assertNoRefusal(viewer);
   });
 
-  test("expected failure, K249: video.js keeps the premium audio of an MPD after the entitlement has ended", async (t) => {
+  test("video.js leaves the premium audio of an MPD before the entitlement ends", async (t) => {
     const config = { title: "audio-in-one-set", player: "videojs", format: "dash" };
     const viewer = await openEntitledViewer(t, config, /chunk-stream2/);
+    await viewer.waitUntil("premium has ended", () => Date.now() > viewer.expiresAtMs);
+    viewer.cdn.requests.length = 0;
+    await waitForRequest(viewer, /chunk-stream3/);
+    await viewer.waitForPosition(viewer.state.currentTime + 2);
     assertNoRefusal(viewer);
-    await viewer.waitUntil("it is refused", () => viewer.cdn.requests.some(({ status }) => status === 403));
   });
 
-  test("expected failure, K249: video.js loads no audio of an unlocked group whose NAME differs", async (t) => {
+  test("video.js plays the audio of an unlocked group whose NAME differs", async (t) => {
     const playlist = formatAudioPlaylist().replace('NAME="en"', 'NAME="premium"');
     await publishLayout(site.cluster, "names", {
       command: AUDIO_COMMAND,
@@ -334,22 +350,17 @@ describe("a premium layout", { skip: findSkipReason("chrome"), concurrency: 6 },
       playlist,
       premiumIndexes: [2],
     });
-    const viewer = await openViewer(t, { title: "names", player: "videojs" }, /chunk-stream2/);
+    const viewer = await openViewer(
+      t,
+      { title: "names", player: "videojs", ...configureEstimate(20e6) },
+      /chunk-stream2/,
+    );
     await viewer.waitForPosition(0.1);
     await site.cluster.run("deposit", viewer.account, 1_000_000);
-    await viewer.page.evaluate(async () => {
-      await window.chunkpay.spend("quality", 500_000);
-      // A fast link has the same effect.
-      for (const one of window.player.tech(true).vhs.representations())
-        one.enabled(one.playlist.attributes.AUDIO === "a2");
-    });
-    const hasSwitched = () => window.player.tech(true).vhs.playlists.media().attributes.AUDIO === "a2";
-    await viewer.waitUntil("it has switched", () => viewer.page.evaluate(hasSwitched));
-    await sleep(3000);
-    assert.deepEqual(
-      viewer.cdn.requests.filter(({ path }) => /media_2|stream2/.test(path)),
-      [],
-    );
+    await viewer.page.evaluate(() => window.chunkpay.spend("quality", 500_000));
+    await waitForRequest(viewer, /chunk-stream2/);
+    await viewer.waitForPosition(viewer.state.currentTime + 2);
+    assertNoRefusal(viewer);
   });
 
   test("Shaka locks the next title after resetConfiguration", async (t) => {

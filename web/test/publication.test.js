@@ -39,14 +39,9 @@ describe("a later publication", { skip: findSkipReason("chrome"), concurrency: 3
 
   /**
    * Opens the title, publishes it again with `edits`, and reopens it. The browser caches the paths of `cachedPattern`.
-   * `dates` holds the Last-Modified header of each publication.
+   * `dates` holds the Last-Modified header of each publication, which a page must ignore.
    */
-  async function reopenAfterPublication(
-    t,
-    config,
-    edits,
-    { cachedPattern = /\.manifest$/, dates = [EARLIER_DATE, LATER_DATE] } = {},
-  ) {
+  async function reopenAfterPublication(t, config, edits, { cachedPattern = /\.manifest$/, dates = [] } = {}) {
     const viewer = await createViewer(t, config);
     let date = dates[0];
     viewer.cdn.intercept = ({ path }) => ({
@@ -93,14 +88,16 @@ describe("a later publication", { skip: findSkipReason("chrome"), concurrency: 3
     assert.deepEqual([viewer.errorCodes, viewer.state.forgedAppendCount], [["integrity"], 0]);
   });
 
-  test("expected failure, K122: it is refused if the CDN sends no Last-Modified", async (t) => {
-    const viewer = await reopenAfterPublication(t, { title: "undated" }, await markSegment("short", 1), { dates: [] });
-    assert.deepEqual([viewer.errorCodes[0], viewer.state.forgedAppendCount], ["integrity", 0]);
+  test("it plays although its Last-Modified is earlier", async (t) => {
+    const dates = [LATER_DATE, EARLIER_DATE];
+    const viewer = await reopenAfterPublication(t, { title: "misdated" }, await markSegment("short", 1), { dates });
+    assert.deepEqual([viewer.state.errors, viewer.state.fatalErrors], [[], []]);
   });
 
   for (const [name, currentDate, staleDate] of [
     ["earlier", LATER_DATE, EARLIER_DATE],
     ["equal", LATER_DATE, LATER_DATE],
+    ["later", EARLIER_DATE, LATER_DATE],
     ["absent"],
   ]) {
     test(`it is not replaced from a stale edge whose Last-Modified is ${name}`, async (t) => {
@@ -132,8 +129,8 @@ describe("a later publication", { skip: findSkipReason("chrome"), concurrency: 3
     let manifestCount = 0;
     viewer.cdn.intercept = ({ path }) =>
       path.endsWith(".manifest") && ++manifestCount <= 2
-        ? { body, headers: { "Cache-Control": "no-store", ...EARLIER_DATE } }
-        : { headers: LATER_DATE };
+        ? { body, headers: { "Cache-Control": "no-store" } }
+        : undefined;
     await viewer.open(browser);
     await viewer.waitUntil("it gets the later bytes", (state) => state.forgedAppendCount, 30_000);
     assert.equal(manifestCount, 3);
@@ -162,12 +159,10 @@ describe("a later publication", { skip: findSkipReason("chrome"), concurrency: 3
     await (await uploader.open(browser)).waitUntil("it has buffered", (state) => state.bufferedEnd > 25);
     await uploader.waitUntil("it is connected", ({ statistics }) => statistics?.connected);
     const viewer = await createViewer(t, { title: "playing", bufferSeconds: 10, isFunded: true });
-    viewer.cdn.intercept = () => ({ headers: EARLIER_DATE });
     await (await viewer.open(browser)).waitForStatistic("spent", 1);
     uploader.run("pause");
     const { spent } = viewer.state.statistics;
     await publishTitle(site.cluster, "playing", { edits: await markSegment("simple", 46) });
-    viewer.cdn.intercept = () => ({ headers: LATER_DATE });
     viewer.run("seek", 90);
     await viewer.waitUntil("it gets the later bytes or fails", (state) => state.forgedAppendCount || state.errors[0]);
     assert.deepEqual(viewer.state.errors, []);

@@ -43,10 +43,9 @@ describe("purchases on the player page", { skip: findSkipReason("chrome") }, () 
   test("a purchase unlocks the premium rendition, also after a reload and on other devices", async (t) => {
     const player = await Player.open(context, cluster, "buyer");
     await player.waitUntil("the picture has 480 lines", () => window.video.videoHeight === 480);
-    const readLock = () => [window.hls.autoLevelCapping, window.quality.querySelector("[value='2']").disabled];
-    assert.deepEqual(await player.page.evaluate(readLock), [1, true]);
-    await player.page.evaluate(() => (window.hls.nextLevel = 2));
-    await player.waitUntil("the origin refuses", () => window.errorCodes.includes("origin_forbidden"));
+    const readLock = () => [window.hls.levels.length, window.quality.querySelector("[value='2']").disabled];
+    assert.deepEqual(await player.page.evaluate(readLock), [2, true]);
+    assert.equal(await player.page.evaluate(async () => (await fetch("/titles/sample/720p/segment0.m4s")).status), 403);
     await pressButton(player, "#buy-quality", "Not enough cash");
 
     const otherDevice = await browser.createBrowserContext();
@@ -54,7 +53,8 @@ describe("purchases on the player page", { skip: findSkipReason("chrome") }, () 
     const openTab = await Player.open(otherDevice, cluster, "buyer");
     await cluster.run("deposit", "buyer", 1_000_000);
     await pressButton(player, "#buy-quality", "You paid 0.50");
-    assert.deepEqual(await player.page.evaluate(readLock), [-1, false]);
+    await player.waitUntil("it has the premium level", () => window.hls.levels.length === 3);
+    assert.deepEqual(await player.page.evaluate(readLock), [3, false]);
     await player.page.reload();
     for (const tab of [player, openTab]) {
       await tab.playFrom(60, "720p");
@@ -188,6 +188,30 @@ describe("purchases on the player page", { skip: findSkipReason("chrome") }, () 
     await waitForText(player, "purchase", "Nothing was charged");
     assert.equal(await readCash("interrupted"), CASH);
   });
+
+  for (const [purpose, selector, amount] of [
+    ["quality", "#buy-quality", QUALITY_PRICE],
+    ["bill", "#pay-bill", 100_000],
+  ]) {
+    test(`a reloaded tab learns that another has paid for ${purpose} while the gateways were paused`, async (t) => {
+      const account = `paused-${purpose}`;
+      const tabs = [await openBuyer(account), await Player.open(context, cluster, account)];
+      await waitForButtons(tabs[1]);
+      const signalGateways = (signal) => cluster.processIds.gateway.forEach((id) => process.kill(id, signal));
+      t.after(() => signalGateways("SIGCONT"));
+      signalGateways("SIGSTOP");
+      await Promise.all(tabs.map((tab) => tab.page.$eval(selector, (button) => button.click())));
+      for (const tab of tabs) await waitForText(tab, "purchase", "Paying");
+      await tabs[1].page.reload();
+      await waitForText(tabs[1], "purchase", "Try again");
+      signalGateways("SIGCONT");
+      await waitUntil("the first tab has paid", async () => (await readCash(account)) < CASH);
+      await waitForText(tabs[1], "purchase", "Another tab or device has just made this purchase");
+      await waitForButtons(tabs[1]);
+      assert.match(await tabs[1].page.evaluate(() => window.purchase.textContent), /^Another tab/);
+      assert.equal(await readCash(account), CASH - amount);
+    });
+  }
 
   test("a quote buys once, and only at its price", async (t) => {
     const tabs = [await openBuyer("quoted"), await Player.open(context, cluster, "quoted")];

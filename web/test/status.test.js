@@ -153,7 +153,7 @@ describe("the player page's status", { skip: findSkipReason("chrome") }, () => {
       let { entitlement } = await window.chunkpay.getQuote();
       if (!(entitlement?.expiresAtMs > Date.now() + 10_000))
         ({ entitlement } = await window.chunkpay.spend("quality", 1250));
-      if (window.hls.manualLevel !== 2) window.hls.nextLevel = 2;
+      if (window.hls.levels.length === 3 && window.hls.manualLevel !== 2) window.hls.nextLevel = 2;
       return window.video.videoHeight === 720 && window.notice.textContent === "" && entitlement.expiresAtMs;
     };
     const expiresAtMs = await viewer.waitUntil("it plays premium", selectPremium);
@@ -182,7 +182,18 @@ describe("the player page's status", { skip: findSkipReason("chrome") }, () => {
   test("a notice is in plain words, and clears", async () => {
     const poorer = await Player.open(browser, cluster, "poorer");
     await poorer.waitForPlayback();
-    await poorer.page.evaluate(() => (window.hls.nextLevel = 2));
+    // The player's playlist lacks the premium level, so only a direct request can be refused.
+    await poorer.page.evaluate(async () => {
+      const send = async ({ url }) => ({ status: (await fetch(url)).status, url, data: new ArrayBuffer(0) });
+      const { signal } = new AbortController();
+      await window.chunkpay.load({
+        kind: "segment",
+        url: "/titles/sample/720p/segment0.m4s",
+        headers: {},
+        signal,
+        send,
+      });
+    });
     await poorer.waitUntil("it explains", () => window.notice.textContent.includes("need a purchase"));
     await poorer.playFrom(10);
     await poorer.waitUntil("the notice clears", () => window.notice.hidden);

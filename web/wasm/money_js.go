@@ -71,10 +71,15 @@ func spendCash(ctx context.Context, viewer *client.Client, arguments []js.Value)
 
 // getPendingSpend returns null if no spend is pending.
 func getPendingSpend(_ context.Context, viewer *client.Client, _ []js.Value) (any, error) {
-	if purpose, amount, isPending := viewer.PendingSpend(); isPending {
-		return map[string]any{"purpose": purpose.String(), "amount": amount}, nil
+	purpose, amount, isPending := viewer.PendingSpend()
+	if !isPending {
+		return nil, nil
 	}
-	return nil, nil
+	order := map[string]any{"purpose": purpose.String(), "amount": amount}
+	if purchase, isQuoted := viewer.PendingPurchase(); isQuoted {
+		order["quote"] = map[string]any{"qualityExpiresAtMs": purchase.ExpiresAt * 1000, "billSpent": purchase.BillSpent}
+	}
+	return order, nil
 }
 
 func resumeSpend(ctx context.Context, viewer *client.Client, _ []js.Value) (any, error) {

@@ -130,7 +130,7 @@ func TestPremiumSwarmNeedsAnEntitlement(t *testing.T) {
 		basic.expectSignal(protocol.SignalOffer)
 		f.advanceClock(30 * time.Second)
 		alice.send(valid, newOffer(bob))
-		alice.expectRefusal(protocol.CodeNotEntitled)
+		// Only the announcement is refused. The expiry itself is not reported.
 		alice.expectRefusal(protocol.CodeNotEntitled)
 		alice.expectSignal(protocol.SignalGone)
 	})

@@ -81,8 +81,8 @@ func (s *sweeper) checkViewer(v *viewer) {
 		s.hub.outbox.sendRefusal(v, 0, protocol.NewError(protocol.CodeLoginExpired))
 	}
 	if v.membership.Announce.Premium && s.hub.hasEntitlementExpired(v) {
+		// The viewer knows when its entitlement ends, so this is no refusal.
 		s.hub.swarms.leaveSwarm(v)
-		s.hub.outbox.sendRefusal(v, 0, newEntitlementExpiredError(v))
 	}
 	if delay := s.checkHeartbeat(v); delay > 0 && delay <= SweepPeriod*time.Duration(sweepsPerCycle-1) {
 		// The next visit would be too late for a proxy.

@@ -23,6 +23,8 @@ type hlsText struct {
 	sites []hlsSite
 	// ambiguousLine is the number of a URI line that is both a variant and a segment, or 0.
 	ambiguousLine int
+	// isRemoved holds the indexes of the lines that RewriteHLS omits.
+	isRemoved map[int]bool
 }
 
 // hlsSite is a URI as written. attribute is empty for a URI on its own line.
@@ -294,5 +296,12 @@ func (d *Document) RewriteHLS(replace func(*Reference) string) []byte {
 		}
 		*line = strings.Replace(*line, site.findWrittenForm(*line), site.attribute+`="`+uri+`"`, 1)
 	}
-	return []byte(strings.Join(lines, "\n") + "\n")
+	var output bytes.Buffer
+	for index, line := range lines {
+		if !d.hls.isRemoved[index] {
+			output.WriteString(line)
+			output.WriteByte('\n')
+		}
+	}
+	return output.Bytes()
 }

@@ -21,9 +21,10 @@ const premiumPartsTrackName = "(parts of premium renditions)"
 // Layout assigns every byte of a title's files to a track. Its size grows with
 // the number of segments, not with their bytes.
 type Layout struct {
-	directory    titleDirectory
-	entries      []string
-	premiumNames []string
+	directory       titleDirectory
+	entries         []string
+	premiumNames    []string
+	originDirectory string
 	// tracks holds one track for each rendition until assignTracks has run.
 	tracks       []*trackLayout
 	auxiliary    []span
@@ -31,6 +32,9 @@ type Layout struct {
 	fileSizes    map[string]int64
 	// parts holds the spans of auxiliary that an EXT-X-PART tag lists, each with its playlist.
 	parts []span
+	// trickPlay holds the segments of the HLS playlists for trick play.
+	trickPlay []span
+	ladders   []ladder
 	// keyTables has one element for each HLS playlist with an encrypted segment.
 	keyTables []keyTable
 
@@ -126,12 +130,19 @@ func (l *Layout) assignTracks() error {
 	for _, label := range labels {
 		isPremium[label.name] = true
 	}
+	premiumFiles := l.mapPremiumFiles()
+	for _, ladder := range l.ladders {
+		if err := ladder.checkFreePlayback(isPremium, premiumFiles); err != nil {
+			return err
+		}
+	}
 	l.separatePremiumParts(isPremium)
 	l.addUnlistedRanges()
 	l.tracks = append(l.tracks, &trackLayout{name: auxiliaryTrackName, kind: manifest.Auxiliary, spans: l.auxiliary})
 	for _, label := range labels {
 		l.addLabel(label.name, true, label.twin.spans[0])
 	}
+	l.labelPremiumTrickPlay(premiumFiles)
 	for _, base := range l.baseURLs {
 		l.addLabel(manifest.BaseLabelPrefix+base.text, false, l.auxiliary[0])
 	}

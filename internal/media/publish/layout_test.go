@@ -27,7 +27,7 @@ var twoRenditions = map[string]string{
 	"init":        "init", "advert": "advert", "sd1": "a", "sd2": "b", "hd1": "c", "hd2": "d",
 }
 
-// Viewers exchange chunks only if their manifests are identical, so a title that
+// Viewers exchange chunks only if their IDs are equal, so a title that
 // is published again must keep the ID that release 0.2.0 gave it.
 func TestManifestOfHLSTitleIsUnchanged(t *testing.T) {
 	id := signTitle(t, twoRenditions, publish.Options{}).ID()

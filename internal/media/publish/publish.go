@@ -10,7 +10,9 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"path/filepath"
 	"runtime"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -26,6 +28,8 @@ type Publication struct {
 	// Entries lists the top playlists and MPDs. The manifest names the first.
 	Entries []string
 	Tracks  []manifest.Track
+	// Number is the manifest's publication number.
+	Number uint64
 
 	layout        *Layout
 	manifestPaths []string
@@ -67,10 +71,27 @@ func (l *Layout) Sign(ctx context.Context, name string, privateKey ed25519.Priva
 			}
 		}
 	}
+	// The clock orders publications from different machines, and the earlier number covers a clock that is behind.
+	publication.Number = max(l.readPublicationNumber(name)+1, uint64(max(time.Now().UnixMilli(), 0)))
+	builder.SetPublicationNumber(publication.Number)
 	if publication.Tracks, err = builder.Finish(privateKey); err != nil {
 		return nil, err
 	}
 	return publication, nil
+}
+
+// readPublicationNumber returns the higher number of the manifests in the title's directory and on the origin, or 0.
+func (l *Layout) readPublicationNumber(name string) (number uint64) {
+	directories := []titleDirectory{l.directory}
+	if installed, err := resolveRealPath(filepath.Join(l.originDirectory, name)); err == nil && l.originDirectory != "" {
+		directories = append(directories, titleDirectory(installed))
+	}
+	for _, directory := range directories {
+		if data, err := directory.readText(manifest.RootPath); err == nil {
+			number = max(number, manifest.ReadPublicationNumber(data))
+		}
+	}
+	return number
 }
 
 // splitTrack yields the track's chunks, without hashes, in batches of at most a

@@ -26,6 +26,8 @@ type Options struct {
 	// BaseURLs lists the URLs under which absolute URIs name the title's directory.
 	// By default they are inferred from the files that exist.
 	BaseURLs []string
+	// OriginDirectory may hold an earlier publication of the title, whose number Sign then exceeds.
+	OriginDirectory string
 }
 
 // span is a byte range of a file, and its play time.
@@ -63,7 +65,7 @@ func ScanTitle(directory string, options Options) (*Layout, error) {
 		return nil, err
 	}
 	layout := &Layout{directory: titleDirectory(realPath), fileSizes: map[string]int64{}, auxiliarySet: map[byteRange]bool{}}
-	layout.premiumNames = options.Premium
+	layout.premiumNames, layout.originDirectory = options.Premium, options.OriginDirectory
 	if err := layout.setBaseURLs(options.BaseURLs); err != nil {
 		return nil, err
 	}
@@ -174,6 +176,7 @@ func (l *Layout) addDocument(added document, kind manifest.Kind) error {
 		return err
 	}
 	if added.IsMultivariant {
+		l.ladders = append(l.ladders, ladder{added, paths, paths})
 		return l.addMediaPlaylists(added, paths)
 	}
 	if !added.IsMPD() {
@@ -183,6 +186,7 @@ func (l *Layout) addDocument(added document, kind manifest.Kind) error {
 	if err != nil {
 		return err
 	}
+	listedNames := make([]string, len(paths))
 	for index, reference := range added.References {
 		if paths[index] == "" {
 			continue
@@ -191,6 +195,7 @@ func (l *Layout) addDocument(added document, kind manifest.Kind) error {
 		if added.IsMPD() {
 			name, kind = trackNames[reference.Representation], reference.Kind
 		}
+		listedNames[index] = name
 		listed := span{paths[index], reference.Offset, reference.Size, reference.Start, reference.Duration, location{added.path, reference.Line}}
 		err := l.measureSpan(&listed)
 		switch {
@@ -206,7 +211,12 @@ func (l *Layout) addDocument(added document, kind manifest.Kind) error {
 			if err := l.addSegment(name, kind, listed, reference.IsIndexed); err != nil {
 				return fmt.Errorf("%v: %w", listed.source, err)
 			}
+		case !added.IsMPD():
+			l.trickPlay = append(l.trickPlay, listed)
 		}
+	}
+	if added.IsMPD() {
+		l.ladders = append(l.ladders, ladder{added, listedNames, paths})
 	}
 	return nil
 }

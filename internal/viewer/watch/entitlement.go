@@ -159,8 +159,11 @@ func (v *Viewer) waitForEntitlementRead(ctx context.Context, minInterval time.Du
 
 // isLocked reports whether name is a premium rendition that the viewer may not play.
 func (v *Viewer) isLocked(ctx context.Context, name string) bool {
-	return slices.ContainsFunc(v.Title.Tracks(), func(track manifest.Track) bool { return track.Premium && track.Name == name }) &&
-		v.lacksEntitlement(ctx)
+	return v.isPremiumTrack(name) && v.lacksEntitlement(ctx)
+}
+
+func (v *Viewer) isPremiumTrack(name string) bool {
+	return slices.ContainsFunc(v.Title.Tracks(), func(track manifest.Track) bool { return track.Premium && track.Name == name })
 }
 
 // findLockedRepresentations returns whether each Representation of an MPD is locked. A stitcher

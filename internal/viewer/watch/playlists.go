@@ -30,8 +30,8 @@ type servedPlaylist struct {
 // servePlaylist fetches and verifies a playlist or an MPD, learns its URLs, and
 // rewrites those that would not lead the player to the file.
 func (v *Viewer) servePlaylist(current *exchange) error {
-	// Refusing the playlist, rather than the first segment, makes ffmpeg skip the
-	// rendition and play the others.
+	// The player may have a top playlist from before the entitlement ended. Refusing the playlist,
+	// rather than the first segment, makes ffmpeg skip the rendition and play the others.
 	if v.isLocked(current.request.Context(), current.titlePath) {
 		return newLockedError(current.titlePath)
 	}
@@ -109,6 +109,7 @@ func (v *Viewer) rewritePlaylist(served *servedPlaylist, data []byte) ([]byte, e
 		}
 	}
 	uris, fileURLs := map[*playlist.Reference]string{}, map[string]*url.URL{}
+	premiumPlaylists := map[*playlist.Reference]bool{}
 	isChanged := len(served.Variables) > 0 || served.isStitched
 	hasPublishedLocation := served.isSigned && v.routes.isInTitleDirectory(served.finalURL) &&
 		name == httpsource.DescribeURL(served.requested) && name == httpsource.DescribeURL(served.logicalURL)
@@ -130,6 +131,9 @@ func (v *Viewer) rewritePlaylist(served *servedPlaylist, data []byte) ([]byte, e
 		if learned.titlePath != "" && reference.Role != playlist.Rendition && !reference.IsPlaceholder && fileURLs[learned.titlePath] == nil {
 			fileURLs[learned.titlePath] = target
 		}
+		if reference.Role == playlist.Rendition && v.isPremiumTrack(learned.titlePath) {
+			premiumPlaylists[reference] = true
+		}
 		if served.IsMPD() || !playlist.IsHTTP(reference.URL) {
 			continue
 		}
@@ -143,8 +147,13 @@ func (v *Viewer) rewritePlaylist(served *servedPlaylist, data []byte) ([]byte, e
 	if served.IsMPD() {
 		return v.rewriteMPD(served)
 	}
-	if isChanged {
-		data = served.RewriteHLS(func(reference *playlist.Reference) string { return cmp.Or(uris[reference], reference.URL.String()) })
+	document := served.Document
+	if len(premiumPlaylists) > 0 && v.lacksEntitlement(served.request.Context()) {
+		// If no free variant could play, the player gets all, and status 403 for the premium ones.
+		document, _ = served.RemovePremiumRenditions(func(reference *playlist.Reference) bool { return premiumPlaylists[reference] })
+	}
+	if isChanged || document != served.Document {
+		data = document.RewriteHLS(func(reference *playlist.Reference) string { return cmp.Or(uris[reference], reference.URL.String()) })
 	}
 	return data, nil
 }

@@ -55,6 +55,25 @@ func TestStitchedPlaylistOfAPremiumRenditionIsLocked(t *testing.T) {
 	testutil.RequireEqual(t, "segment with an entitlement", requireBody(t, listURLs(t, variants[1])[1]), "premium")
 }
 
+func TestPremiumAudioIsRemovedFromTheMultivariantPlaylist(t *testing.T) {
+	const (
+		premium = `#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="en",DEFAULT=YES,URI="en.m3u8"` + "\n"
+		free    = `#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="fr",URI="fr.m3u8"` + "\n" +
+			`#EXT-X-STREAM-INF:BANDWIDTH=1,AUDIO="a"` + "\nsd.m3u8\n"
+	)
+	files := map[string]string{"master.m3u8": "#EXTM3U\n" + premium + free}
+	for _, name := range []string{"en", "fr", "sd"} {
+		files[name+".m3u8"], files[name+".ts"] = formatMedia(name+".ts"), name
+	}
+	viewer, baseURL := startOrigin(t, publishtest.WriteFiles(t, files), "en.m3u8").startViewer(t)
+	testutil.RequireEqual(t, "playlist", requireBody(t, baseURL+"/master.m3u8"), "#EXTM3U\n"+free)
+
+	entitlement := payword.Entitlement{ExpiresAt: time.Now().Add(time.Hour).Unix()}
+	entitlement.Sign(publishtest.Key)
+	viewer.SetEntitlement(entitlement)
+	testutil.RequireEqual(t, "playlist with an entitlement", requireBody(t, baseURL+"/master.m3u8"), files["master.m3u8"])
+}
+
 func TestLockedRepresentationsAreRemovedFromMPD(t *testing.T) {
 	const (
 		head, tail = `<MPD><Period duration="PT1S">`, `</Period></MPD>`

@@ -89,7 +89,7 @@ func TestResponses(t *testing.T) {
 		expectedStatus int
 		expectedBody   string
 	}{
-		{"/", nil, 200, titleFiles["master.m3u8"]},
+		{"/", nil, 200, "#EXTM3U\n#EXT-X-STREAM-INF:BANDWIDTH=1\nsd.m3u8\n"},
 		{"/sd.ts?token=1", nil, 200, segment},
 		{"/sd.ts", []string{"Range", "bytes=262140-262149"}, 206, segment[262140:262150]},
 		{"/sd.ts", []string{"Range", "bytes=-3"}, 206, segment[len(segment)-3:]},

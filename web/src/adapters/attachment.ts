@@ -29,7 +29,6 @@ export function attachTo<Chunkpay extends Attachable>(
   attachments.set(player, attachment);
   if (attachment.chunkpay !== chunkpay) {
     void attachment.chunkpay.close();
-    attachment.hooks?.limitBitrate(undefined);
     attachment.chunkpay = chunkpay;
   }
   chunkpay.attachPlayer((attachment.hooks ??= installHooks(() => attachment.chunkpay as Chunkpay)));

@@ -2,9 +2,7 @@ import type { MediaPlayerClass } from "dashjs";
 import type { Chunkpay } from "../chunkpay.js";
 import { attachTo } from "./attachment.js";
 import { deliveredRequests, guardPlayer } from "./dash-guard.js";
-import { deferIndexes } from "./dash-indexes.js";
-import { followLimit, lockRepresentations } from "./dash-tracks.js";
-import type { Ladder, MediaType } from "../ladder.js";
+import { prepareReload, type SubtitleSource } from "./dash-reload.js";
 import { formatLocation } from "../locations.js";
 import { decodeText } from "../manifest.js";
 import { isSuccess, type Player, type PlayerRequest } from "../player.js";
@@ -47,8 +45,7 @@ export function attachDash(chunkpay: Chunkpay, player: MediaPlayerClass): void {
 }
 
 function installHooks(getChunkpay: () => Chunkpay, player: MediaPlayerClass): Player {
-  // dash.js 5.0 has no external subtitles.
-  const subtitleSource = player as { getExternalSubtitles?: () => Iterable<{ url: string }> };
+  const subtitleSource = player as SubtitleSource;
   const isPageSubtitle = (url: string) =>
     Array.from(subtitleSource.getExternalSubtitles?.() ?? []).some(
       (subtitle) =>
@@ -60,38 +57,11 @@ function installHooks(getChunkpay: () => Chunkpay, player: MediaPlayerClass): Pl
   }
   for (const name of LOADER_NAMES) player.extend(name, extendLoader, true);
   guardPlayer(player, getChunkpay, isPageSubtitle);
-  /** The page's own limits, and those with which this adapter has replaced them. */
-  const replacedLimits: Partial<Record<MediaType, { pageKbps: number; appliedKbps: number }>> = {};
-  let lockedLadder: Ladder | undefined;
-  // A change of the setting also makes the rules of dash.js read the Representations again.
-  const applyLimit = (type: MediaType, lowestPremium: number | undefined) => {
-    const highestFree = lockedLadder?.findHighestFreeBitrate(type) ?? 0;
-    const lockedBitsPerSecond = lowestPremium && Math.max(lowestPremium, highestFree + 1);
-    const [replaced, currentKbps] = [
-      replacedLimits[type],
-      player.getSettings().streaming?.abr?.maxBitrate?.[type] ?? -1,
-    ];
-    const pageKbps = replaced?.appliedKbps === currentKbps ? replaced.pageKbps : currentKbps;
-    const limits = [pageKbps, ((lockedBitsPerSecond ?? 0) - 1) / 1000].filter((limit) => limit > 0);
-    const appliedKbps = limits.length > 0 ? Math.min(...limits) : -1;
-    // eslint-disable-next-line @typescript-eslint/no-unsafe-class-instance-assignment -- The class exists only as a type.
-    player.updateSettings({ streaming: { abr: { maxBitrate: { [type]: appliedKbps } } } });
-    replacedLimits[type] = { pageKbps, appliedKbps };
-  };
-  lockRepresentations(player, () => lockedLadder);
-  const isEntitled = () => getChunkpay().entitlement !== undefined;
-  const selectTracks = followLimit(player, () => getChunkpay().ladder.hasPremium, isEntitled);
-  const changeLock = deferIndexes(player, isEntitled);
-  // dash.js has no event for its destruction, and its `extend` assigns every method again.
-  const wrapDestroy = (original: () => void) => () => {
-    void getChunkpay().close();
-    original.call(player);
-  };
-  let destroy = wrapDestroy(player.destroy.bind(player));
-  Object.defineProperty(player, "destroy", {
-    get: () => destroy,
-    set: (original: () => void) => (destroy = wrapDestroy(original)),
-  });
+  // dash.js has no event for its destruction, and no getter for the start time.
+  observeCalls(player, "destroy", () => void getChunkpay().close());
+  let initialSeconds: unknown;
+  observeCalls(player, "initialize", (_view, _source, _autoPlay, startTime) => (initialSeconds = startTime));
+  observeCalls(player, "attachSource", (_source, startTime) => (initialSeconds = startTime));
   return {
     getMedia() {
       try {
@@ -100,15 +70,26 @@ function installHooks(getChunkpay: () => Chunkpay, player: MediaPlayerClass): Pl
         return undefined; // It throws until an element is attached.
       }
     },
-    limitBitrate(video, audio, ladder) {
-      changeLock(ladder, () => {
-        lockedLadder = ladder;
-        applyLimit("video", video);
-        applyLimit("audio", audio);
-        selectTracks(ladder);
-      });
-    },
+    prepareReload: () => prepareReload(player, initialSeconds as number | undefined),
   };
+}
+
+/** Calls `observer` before each call of a method. It needs an accessor, since `extend` assigns every method again. */
+function observeCalls(
+  player: MediaPlayerClass,
+  name: "destroy" | "initialize" | "attachSource",
+  observer: (...parameters: unknown[]) => void,
+): void {
+  type Method = (...parameters: unknown[]) => unknown;
+  let observed: Method;
+  const setMethod = (method: Method) => {
+    observed = (...parameters) => {
+      observer(...parameters);
+      return method.apply(player, parameters);
+    };
+  };
+  setMethod(Reflect.get(player, name) as Method);
+  Object.defineProperty(player, name, { get: () => observed, set: setMethod });
 }
 
 function createLoader(

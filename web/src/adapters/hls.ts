@@ -21,14 +21,12 @@ import {
   type PlayerResponse,
   type Verifier,
 } from "../player.js";
-import type { Entitlement } from "../types.js";
 import { type Attachable, attachTo } from "./attachment.js";
 import { deliveredPlaylists, guardLoaders, guardPlayer, type LoaderClass } from "./hls-guard.js";
+import { prepareReload } from "./hls-reload.js";
 
 /** The part of `Chunkpay` that this adapter uses. That class imports this module. */
 interface Chunkpay extends Attachable, Verifier {
-  readonly entitlement: Entitlement | undefined;
-  isPremium(level: { uri: string }): boolean;
   load(request: PlayerRequest): Promise<PlayerResponse>;
 }
 
@@ -52,55 +50,8 @@ function installHooks(getChunkpay: () => Chunkpay, hls: Hls): Player {
   guardPlayer(hls, getChunkpay);
   // Reading the names from the instance's class lets this package import only types from hls.js.
   const { Events } = hls.constructor as typeof Hls;
-  /** The cap of the page or of `capLevelToPlayerSize`, and the value that this adapter last wrote. */
-  let [otherCap, writtenCap] = [hls.autoLevelCapping, hls.autoLevelCapping];
-  /** Whether chunkpay has set a limit, which it does shortly before the entitlement ends. */
-  let isLimited = false;
-  const listFreeIndexes = () => {
-    const chunkpay = getChunkpay();
-    const isEntitled = chunkpay.entitlement && !isLimited;
-    return hls.levels
-      .map((level, index) => (isEntitled || !chunkpay.isPremium(level) ? index : -1))
-      .filter((index) => index >= 0);
-  };
-  const updateLevelCap = () => {
-    if (hls.autoLevelCapping !== writtenCap) otherCap = hls.autoLevelCapping;
-    const lastFree = listFreeIndexes().pop() ?? -1;
-    const caps = [otherCap, lastFree < hls.levels.length - 1 ? lastFree : -1].filter((cap) => cap >= 0);
-    hls.autoLevelCapping = writtenCap = caps.length > 0 ? Math.min(...caps) : -1;
-  };
-  mapAutomaticLevels(hls, (index) => {
-    if (!isLimited || index < 0) return index;
-    const freeIndexes = listFreeIndexes();
-    if (freeIndexes.includes(index) || !freeIndexes.some((free) => free > index)) return index;
-    // A level that has failed is no substitute, or hls.js would return to it without end.
-    const substitutes = freeIndexes.filter((free) => !hls.levels[free]?.loadError);
-    return substitutes.filter((free) => free < index).pop() ?? substitutes[0] ?? index;
-  });
-  hls.on(Events.MANIFEST_PARSED, updateLevelCap);
-  hls.on(Events.LEVELS_UPDATED, updateLevelCap);
-  hls.on(Events.MAX_AUTO_LEVEL_UPDATED, updateLevelCap);
   hls.on(Events.DESTROYING, () => void getChunkpay().close());
-  return {
-    getMedia: () => hls.media,
-    limitBitrate(_video, _audio, lockedLadder) {
-      isLimited = lockedLadder !== undefined;
-      updateLevelCap();
-    },
-  };
-}
-
-/** The cap cannot exclude a level below a free one. So each automatic choice of `hls` passes through `mapIndex`. */
-function mapAutomaticLevels(hls: Hls, mapIndex: (index: number) => number): void {
-  const prototype = Object.getPrototypeOf(hls) as Hls;
-  for (const name of ["nextAutoLevel", "nextLoadLevel"] as const) {
-    const mapIfAutomatic = (index: number) => (hls.autoLevelEnabled ? mapIndex(index) : index);
-    Object.defineProperty(hls, name, {
-      configurable: true,
-      get: () => mapIfAutomatic(Reflect.get(prototype, name, hls)),
-      set: (index: number) => void Reflect.set(prototype, name, mapIfAutomatic(index), hls),
-    });
-  }
+  return { getMedia: () => hls.media, prepareReload: () => prepareReload(hls) };
 }
 
 function createLoaderClass(firstChunkpay: Chunkpay, kind: PlayerRequest["kind"]): LoaderClass {

@@ -3,7 +3,7 @@ import type { Chunkpay } from "../chunkpay.js";
 import { attachTo } from "./attachment.js";
 import { TIMEOUT_STATUS } from "../errors.js";
 import { checkPlaylist, checkSegment, deliveredResponses, registerPermanentFilters } from "./shaka-guard.js";
-import { lockVariants } from "./shaka-variants.js";
+import { ShakaReloader } from "./shaka-reload.js";
 import { isHttp } from "../locations.js";
 import { decodeText } from "../manifest.js";
 import { type HttpRequest, type HttpResponse, isSuccess, type Player, type PlayerRequest } from "../player.js";
@@ -122,7 +122,7 @@ function installHooks(getChunkpay: () => Chunkpay, player: shaka.Player, library
     );
   }
 
-  const setLockedLadder = lockVariants(player, () => getChunkpay().ladder);
+  const reloader = new ShakaReloader(player, library);
   // Shaka has no event for its destruction.
   const destroy = player.destroy.bind(player);
   player.destroy = () => {
@@ -131,7 +131,7 @@ function installHooks(getChunkpay: () => Chunkpay, player: shaka.Player, library
   };
   return {
     getMedia: () => player.getMediaElement(),
-    limitBitrate: (_video, _audio, lockedLadder) => setLockedLadder(lockedLadder),
+    prepareReload: () => reloader.prepareReload(),
   };
 }
 
@@ -179,8 +179,8 @@ function createPlugin({ net, util }: Shaka): Plugin {
     const route = routes.get(request);
     if (!route) return sendWithDefault(uri, request, type, reportProgress, reportHeaders, config);
     const controller = new AbortController();
-    /** The result of the last request to the origin. */
-    let last: { response: shaka.extern.Response; durationMs: number } | { error: unknown };
+    /** The result of the last request to the origin. It is empty before the first. */
+    let last: { response?: shaka.extern.Response; durationMs?: number; error?: unknown } = {};
 
     const send = async ({ url, headers, withCredentials }: HttpRequest): Promise<HttpResponse> => {
       const allowCrossSiteCredentials = withCredentials ?? request.allowCrossSiteCredentials;
@@ -230,11 +230,10 @@ function createPlugin({ net, util }: Shaka): Plugin {
         const { status, url, data, original, durationMs } = response;
         if (controller.signal.aborted) throw createError(Code.OPERATION_ABORTED, uri, type);
         if (original && "error" in last) throw last.error;
-        if (original && "response" in last)
-          return { ...last.response, originalRequest: request, timeMs: last.durationMs };
+        if (original && last.response) return { ...last.response, originalRequest: request, timeMs: last.durationMs };
         if (status === 0) throw createError(Code.HTTP_ERROR, uri, null, type);
         if (!isSuccess(response)) throw createError(Code.BAD_HTTP_STATUS, uri, status, null, {}, type, url);
-        const headers = kind === "playlist" && "response" in last ? last.response.headers : {};
+        const headers = kind === "playlist" && last.response ? last.response.headers : {};
         return { uri: url, originalUri: uri, originalRequest: request, data, status, headers, timeMs: durationMs };
       })
       .then((response) => {

@@ -2,31 +2,11 @@ import type videojs from "video.js";
 import type { Chunkpay } from "../chunkpay.js";
 import { attachTo } from "./attachment.js";
 import { TIMEOUT_STATUS } from "../errors.js";
-import type { Ladder, MediaType } from "../ladder.js";
 import { decodeText } from "../manifest.js";
 import { formatRange, type Player, type PlayerRequest } from "../player.js";
-import {
-  deliveredRequests,
-  guardEngine,
-  guardSources,
-  UNVERIFIED_TYPES,
-  type Vhs as GuardedVhs,
-} from "./videojs-guard.js";
+import { deliveredRequests, guardEngine, guardSources, UNVERIFIED_TYPES, type Vhs } from "./videojs-guard.js";
+import { prepareReload } from "./videojs-reload.js";
 import { parseHeaders, sendXhr, type XhrResponse } from "./xhr.js";
-
-interface Playlist {
-  id: string;
-  resolvedUri?: string;
-  attributes?: { BANDWIDTH?: number; CODECS?: string };
-  disabled?: boolean;
-}
-
-interface Vhs extends GuardedVhs {
-  selectPlaylist: () => unknown;
-  playlists: {
-    main?: { playlists?: Playlist[]; mediaGroups?: { AUDIO?: { audio?: Record<string, { playlists?: Playlist[] }> } } };
-  };
-}
 
 /** The first version whose VHS sets `requestType`, without which a key and a segment look alike. */
 const MIN_VERSION = "8.11.8";
@@ -45,31 +25,16 @@ export function attachVideojs(chunkpay: Chunkpay, player: ReturnType<typeof vide
 function installHooks(getChunkpay: () => Chunkpay, player: ReturnType<typeof videojs>): Player {
   checkVersion(player);
   guardSources(player, getChunkpay);
-  let lockedLadder: Ladder | undefined;
-  /** Applies `lockedLadder` to the current source, once it has made its first selection. */
-  let applyLimit: (() => void) | undefined;
   // Each source has an engine of its own.
   player.on("xhr-hooks-ready", () => {
     const { vhs } = player.tech(true) as unknown as { vhs: Vhs };
-    applyLimit = undefined;
     vhs.xhr = routeRequests(vhs.xhr, getChunkpay);
     guardEngine(player, vhs, getChunkpay);
-    // selectPlaylist is defined just after this event, and no event lies between the playlist and its first call.
-    void Promise.resolve().then(() => {
-      const [{ selectPlaylist }, lockedIds] = [vhs, new Set<string>()];
-      vhs.selectPlaylist = () => {
-        (applyLimit = () => lockRenditions(vhs, getChunkpay(), lockedLadder, lockedIds))();
-        return selectPlaylist();
-      };
-    });
   });
   player.on("dispose", () => void getChunkpay().close());
   return {
     getMedia: () => player.el().querySelector("video"),
-    limitBitrate(_video, _audio, ladder) {
-      lockedLadder = ladder;
-      applyLimit?.();
-    },
+    prepareReload: () => prepareReload(player),
   };
 }
 
@@ -92,33 +57,6 @@ function routeRequests(sendRequest: Vhs["xhr"], getChunkpay: () => Chunkpay): Vh
       return sendRequest({ ...options, timeout: 0, xhr }, callback);
     },
   });
-}
-
-/**
- * Disables the premium renditions of `ladder` or, if that leaves none, the premium HLS playlists. `lockedIds` holds those
- * that this function, and not the page, has disabled.
- */
-function lockRenditions(vhs: Vhs, chunkpay: Chunkpay, ladder: Ladder | undefined, lockedIds: Set<string>): void {
-  // vhs.representations is defined only after the first selection.
-  const { playlists = [], mediaGroups } = vhs.playlists.main ?? {};
-  const isUnlocked = (type: MediaType, { attributes }: Playlist) =>
-    !ladder?.isPremium(type, attributes?.BANDWIDTH, attributes?.CODECS);
-  // Just after the first selection, VHS takes the first audio Representation of each language of an MPD, and keeps it.
-  for (const { playlists: audio = [] } of Object.values(mediaGroups?.AUDIO?.audio ?? {})) {
-    const index = audio.findIndex((playlist) => isUnlocked("audio", playlist));
-    if (index > 0) audio.unshift(...audio.splice(index, 1));
-  }
-  const isUnlockedVideo = (playlist: Playlist) => isUnlocked("video", playlist);
-  const isFree = ({ resolvedUri: uri }: Playlist) => !uri || !chunkpay.isPremium({ uri });
-  const isAllowed = playlists.some(isUnlockedVideo) || playlists.every(isFree) ? isUnlockedVideo : isFree;
-  for (const playlist of playlists) {
-    if (isAllowed(playlist)) {
-      if (lockedIds.delete(playlist.id)) delete playlist.disabled;
-    } else if (!playlist.disabled) {
-      lockedIds.add(playlist.id);
-      playlist.disabled = true;
-    }
-  }
 }
 
 /** Returns the part of an XMLHttpRequest that VHS uses. */

@@ -44,7 +44,7 @@ func GenerateBytes(seed byte, size int) string {
 // Publish signs the title in directory with Key and installs it, with its decryption keys, in originDirectory.
 func Publish(t testing.TB, directory, name, originDirectory string, premiumPlaylists ...string) {
 	t.Helper()
-	publication := Sign(t, directory, name, publish.Options{Premium: premiumPlaylists})
+	publication := Sign(t, directory, name, publish.Options{Premium: premiumPlaylists, OriginDirectory: originDirectory})
 	if err := publication.Install(t.Context(), originDirectory, publish.KeysPublic, func(int64) {}); err != nil {
 		t.Fatal(err)
 	}
