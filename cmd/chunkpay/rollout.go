@@ -76,7 +76,7 @@ func setRollout(command *cobra.Command, client *adminclient.Client, percent uint
 			return reportOrder(command, outcome, percent, ledgerErr, changeOthers != nil)
 		}
 	}
-	return printResult(command, settings, func(output io.Writer) { printSettings(output, settings) })
+	return reportSettings(command, settings, changeOthers != nil)
 }
 
 // storeRollout raises setAtMillis if the current setting is as late.

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -27,6 +28,8 @@ type fakeCluster struct {
 	servingID atomic.Uint32
 	// othersHang makes the other brokers wait for the end of a request instead of refusing it.
 	othersHang atomic.Bool
+	// isPending is true while a shard lacks the last change.
+	isPending atomic.Bool
 	// storedPercent is nil until a broker has received settings.
 	storedPercent atomic.Pointer[uint8]
 }
@@ -60,7 +63,7 @@ func startFakeCluster(t *testing.T) *fakeCluster {
 
 func (f *fakeCluster) buildBrokerHandler(id uint32) http.HandlerFunc {
 	return func(output http.ResponseWriter, request *http.Request) {
-		settings := admin.Settings{RolloutPercent: 50}
+		settings := admin.Settings{RolloutPercent: 50, IsPending: f.isPending.Load()}
 		_ = json.NewDecoder(request.Body).Decode(&settings) // A GET has no body.
 		if f.servingID.Load() != id {
 			if f.othersHang.Load() {
@@ -108,4 +111,19 @@ func TestRolloutIsStoredByALedgerThatReturnsAfterTheOrder(t *testing.T) {
 	t.Parallel()
 	f := startFakeCluster(t)
 	f.requireStoredRollout(t, testutil.Must(adminclient.New(f.config, "")), 100)
+}
+
+func TestOnlyTheRolloutSucceedsWhileAShardLacksThePrice(t *testing.T) {
+	t.Parallel()
+	f := startFakeCluster(t)
+	f.servingID.Store(1)
+	f.isPending.Store(true)
+	for line, isSuccess := range map[string]bool{"": true, "--rollout 0": true, "--rollout 0 --price 120": false, "--price 120": false} {
+		root, output := newRootCommand(), new(strings.Builder)
+		root.SetOut(output)
+		root.SetErr(t.Output())
+		root.SetArgs(append([]string{"settings", "--dir", f.config.Directory}, strings.Fields(line)...))
+		testutil.RequireEqual(t, "success of settings "+line, root.ExecuteContext(t.Context()) == nil, isSuccess)
+		testutil.RequireEqual(t, "pending in the output of settings "+line, strings.Contains(output.String(), "pending"), true)
+	}
 }

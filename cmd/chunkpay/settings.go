@@ -88,8 +88,18 @@ func newSettingsCommand() *cobra.Command {
 		if err != nil || flags.Changed("rollout") {
 			return err
 		}
-		return printResult(command, settings, func(output io.Writer) { printSettings(output, settings) })
+		return reportSettings(command, settings, applyChanges != nil)
 	})
+}
+
+// reportSettings prints settings, and fails if the command has changes that a shard may lack. A broker waits for no shard
+// if a request changes only the rollout or the published keys, although it may also repeat an interrupted change of a price.
+func reportSettings(command *cobra.Command, settings *admin.Settings, needsAllShards bool) error {
+	err := printResult(command, settings, func(output io.Writer) { printSettings(output, settings) })
+	if needsAllShards && settings.IsPending {
+		return errors.Join(err, errors.New("the settings are stored, but not every shard has confirmed them; repeat the command once all shards serve"))
+	}
+	return err
 }
 
 // removeOriginKey deletes the file with which the bundled origin verifies the entitlements of a retired key.
