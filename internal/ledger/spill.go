@@ -205,10 +205,12 @@ func (s *Shard) MarkSpillLost(index int) {
 
 // ReclaimReferences claims the references of source's deposits again: those in
 // memory, and those in the verified spill files. A reference is claimed on its own
-// shard, whose history may end before the deposit.
+// shard, whose history may end before the deposit. Calls for different sources may be concurrent.
 func ReclaimReferences(shards []*Shard, source *Shard, files [][]byte) {
 	reclaim := func(reference Reference, record *depositRecord) {
 		destination := shards[reference.Shard(source.shardCount)]
+		destination.mutex.Lock()
+		defer destination.mutex.Unlock()
 		if _, found := destination.claims.findInMemory(reference); !found {
 			destination.claims.setRow(&destination.versions, reference, newReferenceClaim(source.accounts.readRow(record.accountIndex).key))
 		}

@@ -56,6 +56,21 @@ It also passed copies that `restore` refused, because it read only the history f
 
 A `shard_count` that differed from the archive's made `restore` panic or write unusable disks. With a lower count, `backup` and `period export` silently omitted shards, so each request for a shard now carries the caller's count.
 
+## Time
+
+`restore` ran once for each row, on 24 cores of a host with a load average of 77 to 122. The archive had 20 million accounts with one recent deposit each, 16 shards and no open chain, and the cluster had one broker.
+
+| Change | Seconds |
+| --- | --- |
+| Each shard is replayed by itself, concurrently | 114 |
+| History files are verified by their checksums and copied as they are, and the shards of a disk are prepared concurrently | 47 |
+| References are claimed again, and the generation is started, on all shards concurrently | 24 |
+
+That archive has only one day of history. A cluster keeps 100 days, projected at 23 GB, which each restored replica receives. `BenchmarkCopyTo` copies a file at 194 to 302 MB/s on one core, and at 42 to 54 MB/s while it was decoded and encoded.
+So the disks and the network limit such a restore, which was not run.
+
+`BenchmarkAlignShards` took 0.43 s for two shards with 875,000 open chains each. Looking up a chain from before the restore took 1.3 µs, at the leader and again in `Apply`. Later chains need no lookup.
+
 ## Tests
 
 `TestSeededRestoresChangeNoAccountAndCreateNoLaterCredit` runs one to three restores from arbitrary prefixes, with discarded branches, overrides of version 4, and shards whose archives end before an earlier restore.

@@ -29,7 +29,7 @@ type RestoreOptions struct {
 	MinGeneration uint16
 	// AcceptDataLoss restores what is readable of a damaged archive.
 	AcceptDataLoss bool
-	// EditMetadata, if set, returns the record that replaces the one of a shard.
+	// EditMetadata, if set, returns the record that replaces the one of a shard. Its calls are concurrent.
 	EditMetadata func(record []byte) ([]byte, error)
 }
 
@@ -93,9 +93,10 @@ func (w *Writer) Restore(ctx context.Context, options RestoreOptions) (*Restored
 	if err := restored.checkDamage(replayers, options.AcceptDataLoss); err != nil {
 		return nil, err
 	}
-	for _, r := range replayers {
+	_ = forEachShard(replayers, func(r *replayer) error { // cannot fail
 		ledger.ReclaimReferences(ledgers, r.state, r.readSpillsSince(restored.Time))
-	}
+		return nil
+	})
 	for _, shard := range ledgers {
 		newestGeneration = max(newestGeneration, slices.Max(shard.Status().CounterpartGenerations))
 	}
@@ -193,7 +194,6 @@ func findEarliestTime(shards []*ledger.Shard) (earliest time.Time) {
 
 // startGeneration applies the same entry to every shard, under a new random identity.
 func (r *Restored) startGeneration(editMetadata func([]byte) ([]byte, error)) error {
-	batch, results := ledger.NewBatch(uint16(len(r.Shards))), new(ledger.Results)
 	var restoreID ledger.RestoreID
 	_, _ = cryptorand.Read(restoreID[:]) // It cannot fail.
 	r.ID = hex.EncodeToString(restoreID[:])
@@ -204,8 +204,8 @@ func (r *Restored) startGeneration(editMetadata func([]byte) ([]byte, error)) er
 	for _, shard := range r.Shards {
 		entryTime = shard.Ledger.ClampTime(entryTime)
 	}
-	for _, shard := range r.Shards {
-		batch.Reset()
+	return forEachShard(r.Shards, func(shard *history.Recorder) error {
+		batch, results := ledger.NewBatch(uint16(len(r.Shards))), new(ledger.Results)
 		batch.Append(&op.Upgrade{Version: op.LatestVersion})
 		batch.Append(&op.SetWriter{Writer: writer})
 		batch.Append(&op.StartGeneration{Generation: r.Generation, IsConsistent: true})
@@ -223,6 +223,6 @@ func (r *Restored) startGeneration(editMetadata func([]byte) ([]byte, error)) er
 			return fmt.Errorf("operation %d of the entry that starts generation %d has code %v", index, r.Generation, results.Operations[index].Code)
 		}
 		shard.Ledger.MarkRestored(restoreID, incarnation)
-	}
-	return nil
+		return nil
+	})
 }
