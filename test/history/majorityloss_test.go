@@ -114,6 +114,7 @@ func runMajorityLoss(t testing.TB, seed uint64, executable string) {
 	operations := slices.DeleteFunc(slices.Clone(m.history.Operations), func(o *Operation) bool { return len(o.Attempts) == 0 })
 	earnedLimits := m.repeatRedemptions(operations)
 	m.checkDeposits(operations)
+	m.resolveBillingWrites(operations)
 	paidIn := m.repeatDeposits(operations)
 	m.waitUntilSettled()
 	m.recordAudit()
@@ -272,5 +273,14 @@ func (m *majorityLoss) checkDeposits(operations []*Operation) {
 	}
 	if checkedCount == 0 {
 		m.t.Fatal("the run has checked no deposit")
+	}
+}
+
+// resolveBillingWrites repeats the writes of billing that the failure has left without an outcome. An imported log may have them.
+func (m *majorityLoss) resolveBillingWrites(operations []*Operation) {
+	for _, o := range operations {
+		if o.Deposit != nil && o.Kind != KindExpiry && o.findDefiniteAttempt() == nil {
+			m.sendUntilDefinite(m.ctx, m.random, o, 0)
+		}
 	}
 }
