@@ -254,6 +254,9 @@ func FuzzSignedManifest(f *testing.F) {
 		if err != nil {
 			return
 		}
+		if number := ReadPublicationNumber(files[RootPath].Data); number != title.PublicationNumber() {
+			t.Fatalf("ReadPublicationNumber = %d, expected %d", number, title.PublicationNumber())
+		}
 		if chunk, err := title.FindChunkAt(t.Context(), 0, record.start); err == nil && (chunk.validate() != nil || !title.Contains(chunk.ID)) {
 			t.Fatalf("invalid chunk %+v was returned", chunk)
 		}

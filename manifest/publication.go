@@ -73,7 +73,8 @@ func (b *Builder) addPublicationLabel(privateKey ed25519.PrivateKey) error {
 
 // cutPublication removes the label from r, so that equal IDs mean equal tracks, and returns its content.
 func (r *root) cutPublication() (label publication, found bool) {
-	if len(r.tracks) == 0 {
+	// The label repeats a chunk of another track.
+	if len(r.tracks) < 2 {
 		return publication{}, false
 	}
 	last := r.tracks[len(r.tracks)-1]

@@ -43,7 +43,7 @@ function splitLines(text: string): string[] {
   return lines.map((line) => line.trim()).filter((line) => line !== "");
 }
 
-function parseAttributes(line: string): Map<string, string> {
+export function parseAttributes(line: string): Map<string, string> {
   const attributes = new Map<string, string>();
   line.replace(ATTRIBUTE_PATTERN, (match, name: string, value: string) => (attributes.set(name, value), match));
   return attributes;

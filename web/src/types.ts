@@ -106,7 +106,7 @@ export interface Statistics {
   pairCount: number;
   /** The number of its uploaders so far that another viewer introduced, with no gateway involved. */
   relayedPairCount: number;
-  /** Micro-credits paid to peers. The ledger may charge less, by the tokens that were in transit when a pair broke. */
+  /** Micro-credits paid to peers. After a pair breaks, it is an upper bound until the ledger has answered, and can then fall. */
   spent: number;
   /** Micro-credits earned after fees and losses. They reach the balance within a minute. */
   earned: number;

@@ -5,6 +5,7 @@ import { importSource } from "./source.js";
 
 const { attachDash } = await importSource("adapters/dash.ts");
 const { attachVideojs } = await importSource("adapters/videojs.ts");
+const { guardPlayer } = await importSource("adapters/hls-guard.ts");
 
 const createChunkpay = (load) => ({ isSupported: true, attachPlayer() {}, load });
 
@@ -31,4 +32,19 @@ test("destroying dash.js closes chunkpay after its methods have been assigned ag
   Object.assign(player, { destroy: () => calls.push("second") });
   player.destroy();
   assert.deepEqual(calls, ["close", "second"]);
+});
+
+test("an I-frame player of hls.js refuses the fragment of a loader that the page has passed to it", () => {
+  class PageLoader {
+    load(context, _config, callbacks) {
+      callbacks.onSuccess({ data: new ArrayBuffer(1) }, {}, context);
+    }
+  }
+  const hls = { config: {}, createIFramePlayer: (config) => ({ config }) };
+  guardPlayer(hls, () => ({ isVerified: () => false, reportUnverified: (url) => new Error(url) }));
+  const { config } = hls.createIFramePlayer({ fLoader: PageLoader });
+  const outcomes = [];
+  const callbacks = { onSuccess: () => outcomes.push("success"), onError: ({ text }) => outcomes.push(text) };
+  new config.fLoader(config).load({ url: "frame.m4s" }, {}, callbacks);
+  assert.deepEqual(outcomes, ["frame.m4s"]);
 });

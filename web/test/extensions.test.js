@@ -18,6 +18,7 @@ const EXPECTED_CODES = {
   hls: {
     loader: VERIFIED,
     xhrSetup: VERIFIED,
+    fetchSetup: VERIFIED,
     fLoader: STOPPED,
     pLoader: STOPPED,
     "no loaders": STOPPED,
@@ -36,6 +37,7 @@ const EXPECTED_CODES = {
     "HTTPLoader that delegates": VERIFIED,
     // dash.js keeps the first extension of a name.
     XHRLoader: [STOPPED, VERIFIED],
+    FetchLoader: [STOPPED, VERIFIED],
     "HTTPLoader and XHRLoader": [STOPPED, VERIFIED],
     "a request interceptor": VERIFIED,
     "a request interceptor that posts": STOPPED,
@@ -61,11 +63,13 @@ const EXPECTED_CODES = {
     "vhs.xhr that delegates": VERIFIED,
     "videojs.Vhs.xhr": STOPPED,
     "a request interceptor": VERIFIED,
+    middleware: VERIFIED,
     "a source handler": STOPPED,
   },
 };
 /** The extensions that add a query, which shows that they have run. */
-const SIGNING_PATTERN = /^(xhrSetup|HTTPLoader that delegates|a request (interceptor|filter|hook))$/;
+const SIGNING_PATTERN =
+  /^(xhrSetup|fetchSetup|middleware|HTTPLoader that delegates|a request (interceptor|filter|hook))$/;
 
 const concurrency = Math.max(4, availableParallelism() >> 2);
 
@@ -75,6 +79,8 @@ describe("a page that extends its player", { skip: findSkipReason("chrome"), con
   before(async () => {
     [site, browser] = await Promise.all([Site.start(), launchBrowser("chrome")]);
     await publishTitle(site.cluster, "short", { form: "short" });
+    const lowerLatency = (text) => text.replaceAll("<SegmentTemplate ", '$&availabilityTimeComplete="false" ');
+    await publishTitle(site.cluster, "low-latency", { form: "short", edits: { "main.mpd": lowerLatency } });
   });
 
   after(async () => {
@@ -109,7 +115,9 @@ describe("a page that extends its player", { skip: findSkipReason("chrome"), con
       for (const isExtendedFirst of [true, false]) {
         test(`${player} with ${extension}, ${isExtendedFirst ? "before" : "after"} attaching`, async (t) => {
           const expectedCode = isExtendedFirst ? codeBefore : codeAfter;
-          const { cdn } = await expectRefusal(t, { player, extension, isExtendedFirst }, expectedCode);
+          // dash.js uses this loader only for low latency.
+          const title = extension === "FetchLoader" ? "low-latency" : "short";
+          const { cdn } = await expectRefusal(t, { title, player, extension, isExtendedFirst }, expectedCode);
           if (SIGNING_PATTERN.test(extension)) assert.ok(cdn.requests.some(({ url }) => url.endsWith("?token=1")));
         });
       }

@@ -8,17 +8,17 @@ import { findSkipReason } from "./browser.js";
 import { CHUNK_BYTES, Cluster } from "./cluster.js";
 import { importSource } from "./source.js";
 
+const { Manifest, verifyChunk } = await importSource("manifest.ts");
+
 /** Fills three pages, whose bounds differ in their number of digits. */
 const SEGMENT_COUNT = 600;
 const TITLE = "paged";
 
 describe("the manifest reader", { skip: findSkipReason("chrome") }, () => {
   const files = new Map([["vidéo/large.ts", randomBytes(3 * CHUNK_BYTES + 5)]]);
-  let cluster, Manifest, verifyChunk, publisherKey;
+  let cluster, publisherKey;
 
   before(async () => {
-    ({ Manifest, verifyChunk } = await importSource("manifest.ts"));
-
     cluster = await Cluster.start();
     for (let index = 0; index < SEGMENT_COUNT; index++) files.set(`vidéo/part${index}.ts`, randomBytes(100 + index));
     const entries = [...files.keys()].map((path) => `#EXTINF:2,\n${encodeURI(path)}\n`);
@@ -114,3 +114,19 @@ describe("the manifest reader", { skip: findSkipReason("chrome") }, () => {
     });
   }
 });
+
+for (const [directory, key, publicationNumber] of [
+  ["title-v1", "fUnbMkk9itQ5Mw8y4EN5JhWftNT6UC0VruZwtq/UnGc=", 0],
+  ["title-numbered", "sEBVvkkCRDeCJnkOQupDUpj4JWGszcgTxje+UnEeNao=", 1799559883250],
+]) {
+  test(`the released manifest ${directory} opens whole`, async () => {
+    const fetchFile = (path) => readFile(join(import.meta.dirname, "../../manifest/testdata", directory, path));
+    const manifest = await Manifest.open(fetchFile, "pinned", [Buffer.from(key, "base64")], false);
+    assert.equal(manifest.publicationNumber, publicationNumber);
+    for (const path of ["master.m3u8", "sd.m3u8", "sd-0.bin", "hd-1.bin"]) {
+      const [chunk] = await manifest.findChunks(path, { start: 0, end: Infinity });
+      await verifyChunk(chunk, await fetchFile(path));
+      assert.equal(chunk.track.isPremium, path.startsWith("hd"));
+    }
+  });
+}

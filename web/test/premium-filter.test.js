@@ -28,7 +28,7 @@ const PLANTED_BUGS = {
   "a variant is recognized by its bit rate": [
     "hls",
     "return !variant.isPremium &&",
-    `return !variants.some((other) => other.isPremium && getValue(other.tag, "BANDWIDTH") === getValue(variant.tag, "BANDWIDTH")) &&`,
+    `return !variants.some((other) => other.isPremium && other.attributes.BANDWIDTH === variant.attributes.BANDWIDTH) &&`,
   ],
   "a variant keeps an audio group that is empty": ["hls", '["AUDIO", "VIDEO"]', '["VIDEO"]'],
   "a variant names subtitles that are removed": ["hls", "subtitles.every(isRemoved)", "false"],
@@ -103,5 +103,20 @@ describe("the filter of premium renditions", { skip: findSkipReason("chrome") },
       const [{ text }] = await filterLadders("hls", [{ text: selectLines(/^\+.*\n/gm) }]);
       assert.equal(text, selectLines(/^-.*\n/gm), name);
     }
+  });
+
+  test("describes what it has removed", async () => {
+    await loadFilters();
+    const formatVariant = (group, uri) =>
+      `#EXT-X-STREAM-INF:BANDWIDTH=900,RESOLUTION=128x72,AUDIO="${group}"\n${uri}\n`;
+    const formatAudio = (group, uri) => `#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="${group}",LANGUAGE="en",URI="${uri}"\n`;
+    const audio = formatAudio("low", "free") + formatAudio("high", "premium");
+    const variants = formatVariant("low", "free") + formatVariant("low", "premium") + formatVariant("high", "free");
+    const [{ removed, removedAudioGroups }] = await filterLadders("hls", [{ text: `#EXTM3U\n${audio}${variants}` }]);
+    assert.deepEqual(removedAudioGroups, ["high"]);
+    assert.deepEqual(removed, [
+      { type: "audio", language: "en" },
+      { type: "video", bitsPerSecond: 900, height: 72 },
+    ]);
   });
 });

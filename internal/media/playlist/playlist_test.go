@@ -40,6 +40,8 @@ func FuzzParse(f *testing.F) {
 			}
 		}
 		if !document.IsMPD() {
+			free, _ := document.RemovePremiumRenditions(func(reference *playlist.Reference) bool { return reference.Line%3 == 0 })
+			testutil.Must(playlist.Parse("name", free.RewriteHLS(func(*playlist.Reference) string { return "x" }), playlist.Environment{}))
 			rewritten := document.RewriteHLS(func(*playlist.Reference) string { return "x" })
 			testutil.RequireEqual(t, "references", len(testutil.Must(playlist.Parse("name", rewritten, playlist.Environment{})).References), len(document.References))
 			return

@@ -21,14 +21,20 @@ const extendHlsLoader = (BaseLoader, mapResponse) =>
     }
   };
 
+/** The script of hls.js does not export this class. */
+const getFetchLoader = () => new window.Hls({ progressive: true }).config.loader;
+
 const HLS_EXTENSIONS = {
   loader: ({ config }) => (config.loader = class extends config.loader {}),
   xhrSetup: ({ config }) => (config.xhrSetup = (xhr, url) => xhr.open("GET", `${url}?token=1`)),
+  fetchSetup({ config }) {
+    config.loader = getFetchLoader();
+    config.fetchSetup = ({ url }, parameters) => new Request(`${url}?token=1`, parameters);
+  },
   fLoader: ({ config }) => (config.fLoader = window.Hls.DefaultConfig.loader),
   pLoader: ({ config }) => (config.pLoader = window.Hls.DefaultConfig.loader),
   "no loaders": ({ config }) => Object.assign(config, { fLoader: undefined, pLoader: undefined }),
-  "a progressive fLoader": ({ config }) =>
-    Object.assign(config, { progressive: true, fLoader: window.Hls.FetchLoader }),
+  "a progressive fLoader": ({ config }) => Object.assign(config, { progressive: true, fLoader: getFetchLoader() }),
   "an fLoader for init sections"({ config }) {
     const mapResponse = (response) =>
       response.url.includes("init-") ? { ...response, data: readSynchronously(response.url) } : response;
@@ -101,6 +107,7 @@ const DASH_EXTENSIONS = {
     player.extend("HTTPLoader", extendLoader, true);
   },
   XHRLoader: (player) => player.extend("XHRLoader", createXhrLoader, true),
+  FetchLoader: (player) => player.extend("FetchLoader", createXhrLoader, true),
   "HTTPLoader and XHRLoader"(player) {
     player.extend("HTTPLoader", () => ({}), true);
     player.extend("XHRLoader", createXhrLoader, true);
@@ -186,6 +193,10 @@ const VIDEOJS_EXTENSIONS = {
     requestInterceptorsStorage.enable();
     requestInterceptorsStorage.addInterceptor("segment", (request) => ({ ...request, uri: `${request.uri}?token=1` }));
   },
+  middleware: () =>
+    window.videojs.use("*", () => ({
+      setSource: (source, next) => next(null, { ...source, src: `${source.src}?token=1` }),
+    })),
   "a source handler"() {
     async function appendFiles(mediaSource, url) {
       const buffer = mediaSource.addSourceBuffer('video/mp4; codecs="avc1.42c00d"');
