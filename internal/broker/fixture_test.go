@@ -166,7 +166,11 @@ func (f *fixture) redeem(sender *account, redemptions []payword.Redemption, expe
 		f.Fatalf("redeem has code %v", code)
 	}
 	for index, code := range expected {
-		if result := redeemed.Results[index]; result.Code != code || code != protocol.CodeOK && result != (protocol.RedeemResult{Code: code}) {
+		result, refusal := redeemed.Results[index], protocol.RedeemResult{Code: code}
+		if code == protocol.CodeAlreadyFinal {
+			refusal.CreditedIndex, refusal.WasFinalized = result.CreditedIndex, result.WasFinalized
+		}
+		if result.Code != code || code != protocol.CodeOK && result != refusal {
 			f.Fatalf("redemption %d has result %+v, expected code %v", index, result, code)
 		}
 	}
