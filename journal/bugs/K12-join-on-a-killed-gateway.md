@@ -23,3 +23,6 @@ which recovered joins need, and any viewer could make the gateways of an account
 **Test.** `TestJoinWhoseReplyAndGatewayAreLostStrandsNoEscrow`, with the uploaders on the lost gateway.
 
 `TestEscrowForACrashedPayeeReturnsWithinAnHour` shows what remains, and is expected to fail.
+
+**In 0.6.0,** the gateway makes those releases only when the viewer repeats its join with `release` ([K290](K290-late-join-releases-chains-in-use.md)).
+A viewer of 0.5.0 does not, so the chains of its recovered join wait for the seal if their payees have reconnected.

@@ -17,3 +17,6 @@ Every finite table has such a limit. Only a date in the request would remove it,
 **Test.** `TestLateCopyOfAFirstOpenStartsNoEndedSession`.
 
 `TestCopyOfAFirstOpenAfterTheRetentionOpensNoChain` shows what remains, and is expected to fail.
+
+**Ended in 0.6.0.** A name [carries a time](../decisions/dated-session-names.md), and a shard refuses one that is not later than all that it has forgotten.
+`TestCopyOfAFirstOpenAfterTheRetentionOpensNoChain` asserts that. One case is inherent and is in the manual: a name that was refused as too far ahead, and whose copy outlasts the retention.

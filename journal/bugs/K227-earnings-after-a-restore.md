@@ -29,3 +29,6 @@ Calling every such token unknown would undo K3.
 `TestCreditedTokensAreNotLostAfterAnUnseenRestore`, `TestRunningClientChecksTheGenerationBeforeALoss` and, on real processes, `TestTokensThatARestoreHasKeptAreNotLost` fail without the comparison of generations.
 `TestCreditedTokensAreNotLostAfterARepeatedGeneration` is an expected failure. Its replies equal those of a passing case without a restore, so no change of the client alone can end it.
 `TestOvertakenReplyDoesNotLowerTheEarnings` delivers two replies in reverse order, and fails if the client does not keep the higher `Balance.Earned`.
+
+**Ended in 0.6.0.** With [absolute indexes](../decisions/absolute-indexes.md), the client infers nothing from its earnings or the generation, so it calls a token lost only if the reply proves that.
+`TestCreditedTokensAreNotLostAfterARepeatedGeneration` asserts that in `client`, and over the real ledger in `test/payments`.

@@ -40,3 +40,6 @@ that leaves cannot wait. Only the ledger's final index could. A token that alone
 
 **Tests.** `TestStatisticsMatchTheLedgerAfterALostToken`, `TestTokenAfterTheUploadersDrainIsCounted` and, on real gateways and brokers, `TestTokenOfAStalledDownloaderReachesTheUploader` fail without the fix.
 `TestChainOfASilentPayerIsFinalizedInTime` and `TestReleaseNeedsItsPayerAndAGenuineToken` cover the wait and a lying payer. `TestStatisticsMatchTheLedgerAfterALostTokenAndRelease` is an expected failure in both orders, and requires the two bounds.
+
+**Ended in 0.6.0.** With [absolute indexes](../decisions/absolute-indexes.md), the payer submits its last token and both sides read the chain's index. The uploader now confirms the end of a pair, so a token that alone is delayed is submitted too.
+`TestStatisticsMatchTheLedgerIfTheUploaderLeavesWithoutTheToken` and `TestDownloaderSubmitsItsLastTokenOnlyWithoutAConfirmation` assert that. A payer that gets no reply cannot know its charge, and the manual gives that bound.

@@ -24,3 +24,6 @@ The cost is that a 504 can come after 1.4 s instead of 0.5 s.
 A cache of recent credits without that ID would report one credit to two equal requests, which is worse than a true 504. The rotation test can therefore still fail, though far more rarely. Its own rate was not measured.
 
 **Tests.** `TestRequestSurvivesALeaderThatIsStarvedBeforeItsHandover` fails without the fix, and `TestUnknownCallIsRepeatedOnlyForATrueReply` has the cases. `TestRedemptionTakesTheLateReplyOfAStalledLeader` and `TestCallReceivesTheLateReplyOfAFormerLeader` cover the late reply. `TestRedemptionSurvivesALeaderThatStallsAfterItsCommit` is expected to fail.
+
+**Ended in 0.6.0.** With [absolute indexes](../decisions/absolute-indexes.md), the reply to a repeat is true whichever copy took effect, so the gateway returns it. The late reply and the sum of two counts are deleted.
+`TestRedemptionSurvivesALeaderThatStallsAfterItsCommit` asserts that.

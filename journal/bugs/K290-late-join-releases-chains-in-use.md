@@ -19,3 +19,7 @@ It cannot tell a repeat from a late first attempt whose connection is half-open.
 **Test.** `TestLateAttemptOfAHalfOpenConnectionReleasesNoChainInUse` is expected to fail.
 
 **A similar report.** A test client that repeats a `Join` whose reply it has received causes the same release, and gets `recovered`. It must not pay with those chains afterwards. The Go client never repeats an answered request.
+
+**Ended in 0.6.0.** A gateway releases a join's chains only if its own connection opened them and never delivered them, or if the viewer asks. A viewer that gets `recovered` asks at once, by repeating the join with `release`.
+The generative test then found that a copy on the same connection could release delivered chains, so a connection keeps the ID of its last delivered join.
+`TestLateAttemptOfAHalfOpenConnectionReleasesNoChainInUse` and `TestRepeatedJoinOnAClosingConnectionReleasesNoChainInUse` assert both.

@@ -24,3 +24,5 @@ A payer that redeems tokens before it shows their chain can have those gifts cal
 `TestExpiredTokensAreLostUnlessTheEarningsHaveGrown` and `TestTokensThatATwinClaimHasRedeemedAreNotLost` cover the second fix. The seeded test now also requires a report for each chain, and passed on 400 seeds.
 `TestExpiredTokensAreReported` and `TestLateReturnAfterAClosedPageReportsNoLoss` asserted the two guesses, and now expect the unknown outcome, since their refusals have no balance.
 The reproductions of all four forms pass unchanged.
+
+**In 0.6.0,** [absolute indexes](../decisions/absolute-indexes.md) replace the comparison with `Balance.Earned`, which a restore could defeat. Expired tokens are therefore unknown again, and only a stated index or a false token proves a loss.

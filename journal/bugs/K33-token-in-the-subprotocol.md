@@ -13,3 +13,5 @@ No bytes of a connection can tell who wrote them, so the operator now lists the 
 The header of any other trusted proxy is still removed, and its viewer still waits for admission, so a cluster that skips the upgrade step keeps serving.
 The cost is that step: until it is done, a flood from one host delays all logins through a balancer, as it always has through one that adds no address. Each gateway process logs one warning then.
 `TestViewerCannotNameItsSourceBeforeTheFirstLogin` fails without the fix. The tests that need a proxy's addresses now list it, as the files in `deploy/` prescribe.
+
+**In 0.6.0,** gateways refuse an upgrade request that has a frame. Commit db682055 removed the code that passed such a frame, its verified login and the held response to the hub, and kept the header's parser.
