@@ -48,10 +48,10 @@ func TestViewerStartsTwoRenditionsLower(t *testing.T) {
 		isPlaying bool
 		expected  []uint16
 	}{
-		{2, false, []uint16{3, 3, 0, 0, 2, 2}},
-		{3, false, []uint16{1, 1, 1, 1, 3, 3}},
-		{1, false, []uint16{1, 1, 1, 1, 1, 1}},
-		{2, true, []uint16{2, 2, 2, 2, 2, 2}},
+		{2, false, []uint16{3, 0, 2, 2}},
+		{3, false, []uint16{1, 1, 3, 3}},
+		{1, false, []uint16{1, 1, 1, 1}},
+		{2, true, []uint16{2, 2, 2, 2}},
 	} {
 		plan := newRenditionPlan(source, internet.Profile{Rendition: testCase.rendition}, testCase.isPlaying)
 		if tracks := listTracks(plan, len(testCase.expected)); !slices.Equal(tracks, testCase.expected) {

@@ -12,7 +12,7 @@ import (
 const (
 	// A viewer starts startStepCount renditions below its own, and rises by one after each startStepTime.
 	startStepCount = 2
-	startStepTime  = 8 * time.Second
+	startStepTime  = 4 * time.Second
 	// meanDropTime is the mean time for which a viewer stays one rendition below its own.
 	meanDropTime = time.Minute
 	// switchStream separates the draws of switches from the other uses of the workload's seed.

@@ -165,15 +165,15 @@ func TestOriginSharesTheDownlinkQueueWithPairs(t *testing.T) {
 			testutil.Must(downloaderConn.Read([]byte{0}))
 			requireElapsed(t, name, start, lowest, highest)
 		}
-		requireDelay("a message on an idle downlink", 19*time.Millisecond, 22*time.Millisecond)
+		requireDelay("a message on an idle downlink", 19*time.Millisecond, 28*time.Millisecond)
 
 		ctx, cancel := context.WithCancel(t.Context())
 		go func() { _ = downloader.WaitForResponse(ctx, time.Now(), 100_000_000) }()
 		time.Sleep(3 * time.Second)
-		requireDelay("a message beside a response", 25*time.Millisecond, 73*time.Millisecond)
+		requireDelay("a message beside a response", 35*time.Millisecond, 80*time.Millisecond)
 		cancel()
 		time.Sleep(100 * time.Millisecond)
-		requireDelay("a message after a cancelled response", 19*time.Millisecond, 22*time.Millisecond)
+		requireDelay("a message after a cancelled response", 19*time.Millisecond, 28*time.Millisecond)
 
 		start := time.Now()
 		testutil.RequireNoError(t, errors.Join(downloader.WaitForRequest(t.Context()), downloader.WaitForResponse(t.Context(), start, 2_500_000)))

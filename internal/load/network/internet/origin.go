@@ -24,13 +24,9 @@ func (*originConn) HandleSent(int) {}
 // HandleDelivery implements packet.Handler.
 func (c *originConn) HandleDelivery(time.Duration) { c.delivered <- struct{}{} }
 
-func (h *Host) getOriginRoundTrip() time.Duration {
-	return h.Profile.RoundTrip.Duration() + originRoundTrip
-}
-
 // WaitForRequest returns when a request that is sent now has reached the origin.
 func (h *Host) WaitForRequest(ctx context.Context) error {
-	return sleep.For(ctx, h.getOriginRoundTrip()/2)
+	return sleep.For(ctx, (h.Profile.RoundTrip.Duration()+originRoundTrip)/2)
 }
 
 // WaitForResponse returns when size bytes from the origin have passed the host's downlink. The
@@ -60,7 +56,6 @@ func (h *Host) takeOriginConn() (conn *originConn) {
 	}
 	conn = &originConn{delivered: make(chan struct{}, 1)}
 	path := packet.Path{Sender: new(packet.Host), Receiver: &h.links, CoreDelay: originRoundTrip / 2}
-	protocol := packet.NewOriginProtocol(h.Profile.DownloadMbps*1e6, h.getOriginRoundTrip())
-	conn.flow = packet.NewFlow(h.internet.network, path, protocol, conn)
+	conn.flow = packet.NewFlow(h.internet.network, path, packet.NewOriginProtocol(path), conn)
 	return conn
 }

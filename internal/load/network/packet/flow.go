@@ -34,6 +34,9 @@ func NewFlow(network *Network, path Path, protocol Protocol, handler Handler) *F
 
 // Write adds a message of size bytes, which must be positive, at the Network's time.
 func (f *Flow) Write(size int) {
+	if f.receiver.getContiguousOffset() == f.sender.writtenOffset && f.sender.writtenOffset > 0 {
+		f.sender.window.restart(&f.protocol)
+	}
 	f.sender.writtenOffset += int64(size)
 	f.receiver.messageEnds.push(f.sender.writtenOffset)
 	f.sendPackets(f.network.now)

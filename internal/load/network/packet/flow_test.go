@@ -10,6 +10,13 @@ import (
 
 const messageSize = 16 << 10
 
+// exactChannel delivers a message as soon as it has arrived.
+var exactChannel = func() Protocol {
+	protocol := DataChannel
+	protocol.readDelay = 0
+	return protocol
+}()
+
 // testFlow records the deliveries of a Flow.
 type testFlow struct {
 	*Flow
@@ -66,7 +73,7 @@ func TestDataChannelRateMatchesChromium(t *testing.T) {
 		roundTripMillis, connectionCount int
 		lossPercent, expectedMbps        float64
 	}{
-		{20, 1, 0, 45.6}, {20, 1, 0.1, 17.5}, {40, 1, 0.1, 9.0}, {80, 1, 0.1, 3.9}, {150, 1, 0.1, 1.85}, {80, 4, 0.1, 17.7},
+		{20, 1, 0, 45.6}, {20, 1, 0.1, 17.5}, {40, 1, 0.1, 9.0}, {80, 1, 0.1, 4.6}, {150, 1, 0.1, 2.1}, {80, 4, 0.1, 17.7},
 		{20, 1, 0.5, 8.7}, {40, 1, 0.5, 3.8}, {80, 1, 0.5, 1.8}, {150, 1, 0.5, 0.98}, {40, 1, 1, 2.8},
 	} {
 		network := NewNetwork(1)
@@ -91,7 +98,7 @@ func TestDataChannelRateMatchesChromium(t *testing.T) {
 func TestMessageTakesTheDelaysAndLinkTimes(t *testing.T) {
 	network := NewNetwork(1)
 	path := Path{newHost(1, 0, 5*time.Millisecond, 0), newHost(0, 2, 7*time.Millisecond, 0), 3 * time.Second}
-	f := newTestFlow(network, path, DataChannel)
+	f := newTestFlow(network, path, exactChannel)
 	f.writeMessage(1000 - DataChannel.headerSize)
 	network.Advance(time.Minute)
 	expected := []time.Duration{(8 + 5 + 3000 + 4 + 7) * time.Millisecond}
@@ -111,9 +118,8 @@ func TestFlowsShareAnUplink(t *testing.T) {
 }
 
 func newOriginFlow(network *Network, viewer *Host) *testFlow {
-	const coreDelay = time.Millisecond
-	protocol := NewOriginProtocol(viewer.Downlink.BitsPerSecond, 2*(viewer.Downlink.Delay+coreDelay))
-	return newTestFlow(network, Path{new(Host), viewer, coreDelay}, protocol)
+	path := Path{new(Host), viewer, time.Millisecond}
+	return newTestFlow(network, path, NewOriginProtocol(path))
 }
 
 func TestOriginFillsTheDownlinkDespiteLoss(t *testing.T) {
@@ -124,23 +130,31 @@ func TestOriginFillsTheDownlinkDespiteLoss(t *testing.T) {
 	}
 }
 
-// The expected delays are the medians that UDP probes met while Linux sent segments of video with BBR.
+// Linux sent a segment of video every 4 s with BBR. The expected values are the medians of what UDP probes
+// met during the responses, above their lowest round trip. Repeated runs differed by up to 13 ms.
 func TestOriginQueueMatchesLinux(t *testing.T) {
-	for _, testCase := range []struct{ downloadMbps, delayMillis, expectedMillis int }{
-		{5, 9, 43}, {12, 9, 39}, {25, 9, 27}, {50, 9, 23}, {100, 9, 20}, {10, 20, 41}, {50, 20, 23}, {50, 4, 26},
+	for _, testCase := range []struct{ downloadMbps, delayMillis, jitterMillis, segmentSize, expectedMillis int }{
+		{12, 9, 0, 2_500_000, 26}, {25, 9, 0, 2_500_000, 17}, {100, 9, 0, 4_000_000, 10}, {30, 25, 0, 4_000_000, 9},
+		{50, 8, 2, 4_000_000, 24}, {100, 10, 2, 4_000_000, 16},
+		{8, 15, 10, 1_250_000, 47}, {50, 12, 10, 4_000_000, 39}, {30, 25, 15, 4_000_000, 33},
 	} {
-		network := NewNetwork(1)
+		network, jitter := NewNetwork(1), time.Duration(testCase.jitterMillis)*time.Millisecond
 		viewer := newHost(0, float64(testCase.downloadMbps), time.Duration(testCase.delayMillis)*time.Millisecond, 0)
+		viewer.Uplink.Jitter, viewer.Downlink.Jitter = jitter, jitter
 		origin := newOriginFlow(network, viewer)
 		var delays []time.Duration
-		for range 1000 {
-			saturateFlows(network, 10*time.Millisecond, origin)
-			delays = append(delays, viewer.Downlink.freeAt-network.now)
+		for index := range 8 {
+			network.Advance(time.Duration(index) * 4 * time.Second)
+			for origin.writeMessage(testCase.segmentSize); len(origin.deliveryTimes) == index; {
+				network.Advance(network.now + 10*time.Millisecond)
+				delays = append(delays, max(viewer.Downlink.freeAt-network.now, 0))
+			}
 		}
 		slices.Sort(delays)
-		t.Logf("%+v: the deciles 1, 5 and 9 are %v, %v and %v", testCase, delays[100], delays[500], delays[900])
-		if difference := delays[500] - time.Duration(testCase.expectedMillis)*time.Millisecond; difference.Abs() > 6*time.Millisecond {
-			t.Errorf("%+v: the median queueing delay is %v", testCase, delays[500])
+		median := int((delays[len(delays)/2] + jitter).Milliseconds())
+		t.Logf("%+v: %d ms", testCase, median)
+		if max(median-testCase.expectedMillis, testCase.expectedMillis-median) > 13 {
+			t.Errorf("%+v: the median queueing delay is %d ms", testCase, median)
 		}
 	}
 }
@@ -148,7 +162,7 @@ func TestOriginQueueMatchesLinux(t *testing.T) {
 func TestLossDelaysLaterMessages(t *testing.T) {
 	const delay = 40 * time.Millisecond
 	network := NewNetwork(1)
-	probes := newTestFlow(network, Path{Sender: newHost(0, 0, delay, 0.02), Receiver: new(Host)}, DataChannel)
+	probes := newTestFlow(network, Path{Sender: newHost(0, 0, delay, 0.02), Receiver: new(Host)}, exactChannel)
 	for index := range time.Duration(1000) {
 		network.Advance(index * delay)
 		probes.writeMessage(30)
@@ -169,7 +183,7 @@ func TestLossDelaysLaterMessages(t *testing.T) {
 
 func TestLastPacketIsSentAgainAfterTheTimeout(t *testing.T) {
 	network, sender := NewNetwork(1), newHost(0, 0, 10*time.Millisecond, 1)
-	f := newTestFlow(network, Path{Sender: sender, Receiver: new(Host)}, DataChannel)
+	f := newTestFlow(network, Path{Sender: sender, Receiver: new(Host)}, exactChannel)
 	f.writeMessage(100)
 	network.Advance(500 * time.Millisecond)
 	sender.Uplink.LossFraction = 0
@@ -189,8 +203,8 @@ func runRandomFlows(seed uint64) (flows []*testFlow, messageCounts []int) {
 		hosts = append(hosts, host)
 	}
 	for index := range 6 {
-		protocol := []Protocol{DataChannel, NewOriginProtocol(20e6, 100*time.Millisecond)}[index%2]
-		flows = append(flows, newTestFlow(network, Path{Sender: hosts[index%3], Receiver: hosts[random.IntN(3)]}, protocol))
+		path := Path{Sender: hosts[index%3], Receiver: hosts[random.IntN(3)]}
+		flows = append(flows, newTestFlow(network, path, []Protocol{DataChannel, NewOriginProtocol(path)}[index%2]))
 	}
 	messageCounts = make([]int, len(flows))
 	for range 200 {

@@ -10,7 +10,8 @@ import (
 // then, with that later time, which saves an event for each packet.
 type receiver struct {
 	// messageEnds holds the end offset of each message that has not been delivered.
-	messageEnds queue[int64]
+	messageEnds    queue[int64]
+	lastDeliveryAt time.Duration
 	// highestOffset is the end of the highest bytes received.
 	highestOffset int64
 	// gaps holds the offsets of the dropped spans that have not arrived since, in order.
@@ -52,7 +53,9 @@ func (f *Flow) receivePacket(number int64, now time.Duration) {
 	}
 	for len(r.messageEnds.list()) > 0 && r.messageEnds.list()[0] <= r.getContiguousOffset() {
 		r.messageEnds.pop()
-		f.network.scheduleEvent(event{at: receivedAt, flow: f, kind: eventDelivery})
+		readDelay := time.Duration(f.network.random.ExpFloat64() * float64(f.protocol.readDelay))
+		r.lastDeliveryAt = max(r.lastDeliveryAt, receivedAt+readDelay)
+		f.network.scheduleEvent(event{at: r.lastDeliveryAt, flow: f, kind: eventDelivery})
 	}
 	isWindowSmall := f.sender.window.size < f.protocol.immediateAckWindow*f.protocol.payloadSize
 	if hadGap || r.hasUnackedPacket || isWindowSmall || f.protocol.ackDelay == 0 {

@@ -113,9 +113,7 @@ func (f *Flow) handleAck(ack event) {
 	s.flightSize -= ackedSize
 	if ack.offset > s.ackedOffset {
 		s.ackedOffset, s.progressAt, s.timeoutCount = ack.offset, ack.at, 0
-		if wasWindowFull && !s.isRecovering() {
-			s.window.recordAck(ackedSize, &f.protocol)
-		}
+		s.window.recordAck(ackedSize, wasWindowFull && !s.isRecovering(), &f.protocol)
 	}
 	if len(s.missing) > 0 {
 		f.countLossReports(ack.at)
