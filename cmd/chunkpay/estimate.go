@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -20,7 +21,7 @@ func newEstimateCommand() *cobra.Command {
 		Short: "Model an audience's offload, credit paid out and saving",
 		Long: "Model an audience's offload, credit paid out and saving for one hour, and how they change with the\n" +
 			"share of viewers who upload. It needs no cluster. To measure the offload, use the sim command.",
-		Example: "  chunkpay estimate realistic.json --scale 0.001 --cdn-price 0.01 --credit-value 0.01",
+		Example: "  chunkpay estimate internet.json --scale 0.001 --cdn-price 0.01 --credit-value 0.01",
 		GroupID: groupLoad,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -30,6 +31,9 @@ func newEstimateCommand() *cobra.Command {
 			}
 			if source, err = source.Scale(scale); err != nil {
 				return err
+			}
+			if source.Network != nil && command.Flags().Changed("unreachable-pairs") {
+				return errors.New("the workload's network decides which pairs connect: omit --unreachable-pairs")
 			}
 			if command.Flags().Changed("credit-value") {
 				prices.CreditValue = &creditValue
@@ -46,7 +50,7 @@ func newEstimateCommand() *cobra.Command {
 	flags.Float64Var(&creditValue, "credit-value", 0, "what one earned credit costs you, in the CDN's currency; gives the net saving")
 	flags.Int64Var(&prices.TokenEarning, "token-earning", 90, "micro-credits that an uploader earns for 256 KiB: the price less the fee")
 	flags.Float64Var(&scale, "scale", 1, "factor on the viewer count and on the title count")
-	flags.Float64Var(&options.UnreachableFraction, "unreachable-pairs", 0.2, "fraction of pairs that cannot connect, as behind NAT")
+	flags.Float64Var(&options.UnreachableFraction, "unreachable-pairs", 0.2, "fraction of pairs that cannot connect, in a workload without a network")
 	flags.BoolVar(&options.NoSeeding, "no-seeding", false, "uploaders serve only what they have played")
 	cobra.CheckErr(command.MarkFlagRequired("cdn-price"))
 	addJSONFlag(command)

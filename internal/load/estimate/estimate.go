@@ -85,7 +85,7 @@ func Compute(source *workload.Workload, options Options, prices Prices) (*Estima
 	slices.Sort(shares)
 	for _, share := range shares {
 		offload, peerShare := computeShares(changeUploadingShare(source, ownShare, share), options)
-		playedGB := float64(result.ViewerCount) * 3600 * workload.ChunksPerSecond * payword.ChunkSize / 1e9
+		playedGB := float64(result.ViewerCount) * 3600 * source.ComputeMeanMbps() / 8000
 		row := Row{
 			UploadingShare: share, IsWorkload: share == ownShare, Offload: offload, OffloadedGB: offload * playedGB,
 			CDNSaving: offload * playedGB * prices.CDNPerGB, CreditsPaidOut: peerShare * playedGB * creditsPerGB,

@@ -16,7 +16,7 @@ func loadScaled(name string) *workload.Workload {
 
 func TestOffloadFollowsUploadAndSwarmSize(t *testing.T) {
 	dense := loadScaled("realistic")
-	dense.Catalog.TitleCount, dense.UploadClasses = 1, []workload.UploadClass{{Fraction: 1, UploadMbps: streamMbps / 4, CacheMiB: 1024}}
+	dense.Catalog.TitleCount, dense.UploadClasses = 1, []workload.UploadClass{{Fraction: 1, UploadMbps: workload.DefaultMbps / 4, CacheMiB: 1024}}
 	if offload, _ := computeShares(dense, Options{}); offload > 0.25 || offload < 0.22 {
 		t.Errorf("offload with upload for a quarter of the demand is %v, expected just below 0.25", offload)
 	}

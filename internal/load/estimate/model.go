@@ -10,16 +10,16 @@ import (
 	"slices"
 
 	"github.com/novellastream/chunkpay/internal/load/network"
+	"github.com/novellastream/chunkpay/internal/load/network/internet"
 	"github.com/novellastream/chunkpay/internal/load/workload"
-	"github.com/novellastream/chunkpay/payword"
 )
 
-// Rates are in streams, and times and positions in seconds.
+// Rates within a swarm are in streams of its rendition, and times and positions in seconds.
 const (
-	streamMbps         = workload.ChunksPerSecond * payword.ChunkSize * 8 / 1e6
-	streamMiBPerSecond = workload.ChunksPerSecond * payword.ChunkSize / (1 << 20)
-	// startTime is the play time that comes from the origin after a start or a seek.
+	// startTime is the play time that comes from the origin after a start, a seek or a switch.
 	startTime = 5
+	// segmentBufferTime is what the player of a workload with segments wastes at a seek or an exit.
+	segmentBufferTime = 32
 	// efficiency is the part of an ideal flow that pairs carry. It is assumed, and checked against sim;
 	// see journal/decisions/offload-model.md.
 	efficiency = 0.95
@@ -40,7 +40,7 @@ const (
 
 // Options describes what a workload file does not.
 type Options struct {
-	// Pairs.ConnectDelay has too little effect to be modelled.
+	// Pairs.ConnectDelay has too little effect to be modelled. A workload's network replaces Pairs.
 	network.Pairs
 	NoSeeding bool
 }
@@ -60,7 +60,9 @@ type model struct {
 	Options
 	workload *workload.Workload
 	random   *rand.Rand
-	// exitRate is per viewer and second, and meanRun the mean play time between seeks.
+	// audience is that of the swarms being sampled.
+	audience audience
+	// exitRate is per viewer and second, and meanRun the mean play time between seeks and switches.
 	exitRate, meanRun float64
 }
 
@@ -69,29 +71,47 @@ type model struct {
 func computeShares(source *workload.Workload, options Options) (offload, peerShare float64) {
 	m := &model{Options: options, workload: source, random: rand.New(rand.NewPCG(uint64(source.Seed), 0))}
 	m.exitRate = float64(1/source.Viewers.MeanSession + 1/source.Catalog.TitleDuration)
-	m.meanRun = 1 / (m.exitRate + source.Viewers.SeeksPerHour/3600)
+	m.meanRun = 1 / (m.exitRate + (source.Viewers.SeeksPerHour+source.Viewers.SwitchesPerHour)/3600)
 
-	weights := make([]float64, source.Catalog.TitleCount+1) // Cumulative, from rank 1.
-	for rank := 1; rank < len(weights); rank++ {
-		weights[rank] = weights[rank-1] + math.Pow(float64(rank), -source.Catalog.ZipfExponent)
-	}
 	var total flow
-	for start := 0; start < source.Catalog.TitleCount; {
-		end := min(max(int(float64(start)*groupGrowth), start+1), source.Catalog.TitleCount)
-		share := (weights[end] - weights[start]) / weights[len(weights)-1]
-		total.addScaled(m.sampleSwarms(share*float64(source.Viewers.InitialCount)/float64(end-start)), share)
-		start = end
+	for _, m.audience = range listAudiences(source) {
+		total.addScaled(m.sampleTitles(), m.audience.fraction*m.audience.mbps/source.ComputeMeanMbps())
 	}
 	seeded := min(total.idle, total.shortage)
 	if options.NoSeeding {
 		seeded = 0
 	}
 	peerShare = efficiency * (total.served + seeded)
-	return peerShare - efficiency*seeded/seedReturn, peerShare
+	offload = peerShare - efficiency*seeded/seedReturn
+	if source.HasSegments() {
+		wastedFraction := segmentBufferTime * (m.exitRate + source.Viewers.SeeksPerHour/3600)
+		return offload - wastedFraction*(1-peerShare), peerShare * (1 + wastedFraction)
+	}
+	return offload, peerShare
+}
+
+// sampleTitles returns the mean flow of the current audience over all titles.
+func (m *model) sampleTitles() (total flow) {
+	catalog := m.workload.Catalog
+	viewerCount := m.audience.fraction * float64(m.workload.Viewers.InitialCount)
+	weights := make([]float64, catalog.TitleCount+1) // Cumulative, from rank 1.
+	for rank := 1; rank < len(weights); rank++ {
+		weights[rank] = weights[rank-1] + math.Pow(float64(rank), -catalog.ZipfExponent)
+	}
+	for start := 0; start < catalog.TitleCount; {
+		end := min(max(int(float64(start)*groupGrowth), start+1), catalog.TitleCount)
+		share := (weights[end] - weights[start]) / weights[len(weights)-1]
+		total.addScaled(m.sampleSwarms(share*viewerCount/float64(end-start)), share)
+		start = end
+	}
+	return total
 }
 
 // uploader holds the positions from start to end.
-type uploader struct{ start, end, capacity, spare float64 }
+type uploader struct {
+	start, end, capacity, spare float64
+	profile                     *internet.Profile
+}
 
 // sampleSwarms returns the mean flow of a title with meanSize viewers.
 func (m *model) sampleSwarms(meanSize float64) (mean flow) {
@@ -124,8 +144,10 @@ func (m *model) drawSwarm(meanSize float64) (positions []float64, uploaders []up
 		}
 		lingerShare := m.exitRate * (1 - m.workload.Viewers.AbruptExitFraction) * float64(class.MeanLinger)
 		for _, position := range slices.Concat(viewers, m.drawPositions(min(meanSize*class.Fraction*lingerShare, 10*maxSwarmSize))) {
-			heldTime := min(class.CacheMiB/streamMiBPerSecond, m.random.ExpFloat64()*m.meanRun)
-			uploaders = append(uploaders, uploader{position - heldTime, position, class.UploadMbps / streamMbps, class.UploadMbps / streamMbps})
+			heldTime := min(class.CacheMiB*(8<<20)/1e6/m.audience.mbps, m.random.ExpFloat64()*m.meanRun)
+			profile := m.drawProfile()
+			capacity := m.computeCapacity(class, profile)
+			uploaders = append(uploaders, uploader{position - heldTime, position, capacity, capacity, profile})
 		}
 	}
 	slices.Sort(positions)
@@ -141,14 +163,7 @@ func (m *model) matchSwarm(positions []float64, uploaders []uploader) (total flo
 		for len(remaining) > 0 && (remaining[0].end <= position || remaining[0].spare == 0) {
 			remaining = remaining[1:]
 		}
-		needed := demand
-		for index := 0; index < len(remaining) && needed > 0; index++ {
-			if u := &remaining[index]; u.start <= position && u.spare > 0 && m.random.Float64() >= m.UnreachableFraction {
-				rate := min(needed, u.spare)
-				needed, u.spare = needed-rate, u.spare-rate
-			}
-		}
-		total.served += demand - needed
+		total.served += m.serveViewer(position, demand, remaining)
 	}
 	for _, u := range uploaders {
 		if u.spare >= minSpareFraction*u.capacity {
@@ -158,4 +173,25 @@ func (m *model) matchSwarm(positions []float64, uploaders []uploader) (total flo
 	unmet := demand*float64(len(positions)) - total.served
 	total.shortage = max(unmet-minShortage*float64(m.workload.Catalog.TitleDuration), 0)
 	return total
+}
+
+// serveViewer takes up to demand from uploaders, in their order, and returns what it took.
+func (m *model) serveViewer(position, demand float64, uploaders []uploader) (served float64) {
+	profile, needed, pairCount := m.drawProfile(), demand, 0
+	for index := 0; index < len(uploaders) && needed > 0; index++ {
+		u := &uploaders[index]
+		if u.start > position || u.spare == 0 {
+			continue
+		}
+		rate := min(needed, u.spare, m.drawPairRate(profile, u.profile))
+		needed, u.spare = needed-rate, u.spare-rate
+		if rate > 0 {
+			pairCount++
+		}
+		// Without a network, a few uploaders always suffice, so their number is no limit.
+		if m.workload.Network != nil && pairCount == maxUploaderCount {
+			break
+		}
+	}
+	return demand - needed
 }

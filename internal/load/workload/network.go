@@ -127,6 +127,10 @@ func (w *Workload) ListSites() []Site {
 	return w.Network.Sites
 }
 
+// HasSegments reports whether the workload's titles have segments of several chunks, as published
+// ones do, which the viewers' players load ahead.
+func (w *Workload) HasSegments() bool { return w.Network != nil || len(w.Renditions) > 0 }
+
 // ListRenditions returns the workload's renditions, or the default one.
 func (w *Workload) ListRenditions() []Rendition {
 	if len(w.Renditions) == 0 {

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/load/network/packet"
 	"github.com/novellastream/chunkpay/internal/load/workload"
 )
 
@@ -118,4 +119,9 @@ func computeCoreRoundTrip(network *workload.Network, a, b Profile) time.Duration
 // ComputeRoundTrip returns the round trip between a and b while their queues are empty.
 func ComputeRoundTrip(network *workload.Network, a, b Profile) time.Duration {
 	return (a.RoundTrip + b.RoundTrip).Duration() + computeCoreRoundTrip(network, a, b)
+}
+
+// EstimatePairMbps returns the rate to which loss limits one connection between a and b, or infinity without loss.
+func EstimatePairMbps(network *workload.Network, a, b Profile) float64 {
+	return packet.DataChannel.EstimateRate(ComputeRoundTrip(network, a, b), a.LossFraction+b.LossFraction) / 1e6
 }

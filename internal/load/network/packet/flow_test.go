@@ -89,6 +89,10 @@ func TestDataChannelRateMatchesChromium(t *testing.T) {
 			total += rate
 		}
 		t.Logf("%+v: %.2f Mbit/s", testCase, total)
+		estimate := min(DataChannel.EstimateRate(4*delay, testCase.lossPercent/100)/1e6*float64(len(flows)), 46)
+		if ratio := estimate / total; ratio < 0.9 || ratio > 1.1 {
+			t.Errorf("%+v: the estimate is %.2f Mbit/s, expected about the simulated %.2f", testCase, estimate, total)
+		}
 		if ratio := total / testCase.expectedMbps; ratio < 0.7 || ratio > 1.3 {
 			t.Errorf("%+v: the rate is %.2f Mbit/s, expected a difference of at most 30%%", testCase, total)
 		}

@@ -1,6 +1,9 @@
 package packet
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // Protocol holds the parameters of a reliable transport with a loss-based congestion window.
 // Its fields that end in Window are in packets.
@@ -71,6 +74,12 @@ func NewOriginProtocol(path Path) Protocol {
 		restartSize:  computePayloadSize(roundTrip + firstQueueTime), maxSize: computePayloadSize(roundTrip + maxQueueTime),
 		timeoutMargin: 200 * time.Millisecond, ignoresRandomLoss: true,
 	}
+}
+
+// EstimateRate returns the rate in bit/s of a saturated flow whose window halves after a loss, by the
+// formula of Mathis and others. It is infinite if roundTrip or lossFraction is 0.
+func (p *Protocol) EstimateRate(roundTrip time.Duration, lossFraction float64) float64 {
+	return float64(8*p.payloadSize) / roundTrip.Seconds() * math.Sqrt(1.5/lossFraction)
 }
 
 // congestionWindow is the slow start and congestion avoidance of RFC 9260, section 7.2, in bytes.

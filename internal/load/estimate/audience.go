@@ -1,0 +1,79 @@
+package estimate
+
+import (
+	"math"
+
+	"github.com/novellastream/chunkpay/internal/load/network/internet"
+	"github.com/novellastream/chunkpay/internal/load/workload"
+)
+
+const (
+	// profileCount is about the number of viewers that stand for a workload's renditions and network.
+	profileCount = 20_000
+	// maxUploaderCount is the default of peer.Policy.MaxSources.
+	maxUploaderCount = 8
+	// networkEfficiency is the part of a network's capacity that the shipped rate controller uses. It
+	// takes loss and the downloader's queue for a queue on its uplink. The value is fitted to sim;
+	// see journal/decisions/internet-model.md.
+	networkEfficiency = 0.3
+)
+
+// audience is the viewers of one rendition. A swarm has the viewers of one title and one rendition.
+type audience struct {
+	mbps float64
+	// fraction is the audience's part of all viewers.
+	fraction float64
+	profiles []internet.Profile
+}
+
+// listAudiences returns the renditions that have viewers.
+func listAudiences(source *workload.Workload) (audiences []audience) {
+	count := profileCount
+	if siteCount := len(source.ListSites()); siteCount > 0 {
+		count -= count % siteCount
+	}
+	profiles := make([][]internet.Profile, len(source.ListRenditions()))
+	for index := range int32(count) {
+		// The rate 1 marks a viewer that may upload, to which a site then gives its own.
+		profile := internet.DrawProfile(source, index, 1)
+		profiles[profile.Rendition] = append(profiles[profile.Rendition], profile)
+	}
+	for index, rendition := range source.ListRenditions() {
+		if len(profiles[index]) > 0 {
+			audiences = append(audiences, audience{rendition.Mbps, float64(len(profiles[index])) / float64(count), profiles[index]})
+		}
+	}
+	return audiences
+}
+
+// drawProfile returns a member of the current audience, or nil without a network.
+func (m *model) drawProfile() *internet.Profile {
+	if m.workload.Network == nil {
+		return nil
+	}
+	return &m.audience.profiles[m.random.IntN(len(m.audience.profiles))]
+}
+
+// computeCapacity returns the streams that a viewer of class can upload.
+func (m *model) computeCapacity(class workload.UploadClass, profile *internet.Profile) float64 {
+	mbps := class.UploadMbps
+	if len(m.workload.ListSites()) > 0 {
+		mbps = profile.UploadMbps
+	}
+	if m.workload.Network != nil {
+		mbps *= networkEfficiency
+	}
+	return mbps / m.audience.mbps
+}
+
+// drawPairRate returns the streams that a pair can carry, which is 0 if it cannot connect.
+func (m *model) drawPairRate(downloader, uploader *internet.Profile) float64 {
+	switch network := m.workload.Network; {
+	case network == nil && m.random.Float64() >= m.UnreachableFraction:
+		return math.Inf(1)
+	case network != nil && internet.CanConnect(m.workload.Seed, *downloader, *uploader):
+		return networkEfficiency * internet.EstimatePairMbps(network, *downloader, *uploader) / m.audience.mbps
+	default:
+		return 0
+	}
+}
