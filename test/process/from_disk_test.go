@@ -141,6 +141,12 @@ func TestDisksSupplyTheFilesOfAGapInTheArchive(t *testing.T) {
 	h.requireOutput("backup --archive "+withFeed+"/archive --from-disk "+listDisks(1, 2), true, "loses nothing")
 	testutil.RequireEqual(t, "timelines after an import with the feeds", len(testutil.Must(filepath.Glob(withFeed+"/archive/shard-*/timeline-*"))), 1)
 
+	// A replica without its snapshot counts as lost.
+	damaged := t.TempDir()
+	copyPaths(t, damaged, os.DirFS(listDisks(1)), "log")
+	h.requireOutput("backup --archive "+t.TempDir()+" --from-disk "+damaged, false, "replica is damaged, and counts as lost")
+	h.requireOutput("backup --archive "+withFeed+"/archive --from-disk "+damaged+" "+listDisks(2), true, "replica is damaged")
+
 	// Each file then comes from the disk that still has it.
 	for _, path := range []string{listDisks(1) + "/feed", listDisks(2) + "/feed", listDisks(1) + "/history", listDisks(2) + "/references"} {
 		testutil.RequireNoError(t, os.RemoveAll(path))
