@@ -13,6 +13,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/load/cluster"
+	"github.com/novellastream/chunkpay/internal/rpc/delivery"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -109,8 +110,13 @@ func (f *fixture) reportAsViewers(deliveries []op.Delivery) {
 }
 
 func (f *fixture) reportAsGateway(deliveries []op.Delivery) {
+	// A gateway names the reporters itself, so their quota of titles does not stop it.
+	reports := make([]delivery.Delivery, len(deliveries))
+	for index := range reports {
+		reports[index] = delivery.Delivery{Delivery: deliveries[index], Reporter: f.deriveAccountID(fmt.Sprint("reporter-", index))}
+	}
 	var answer wire.ControlAnswer[struct{}]
-	testutil.RequireNoError(f.t, f.loadNetwork(gatewayIdentity).CallBroker(f.ctx, f.Config.Brokers[0], wire.MethodReportDeliveries, deliveries, &answer))
+	testutil.RequireNoError(f.t, f.loadNetwork(gatewayIdentity).CallBroker(f.ctx, f.Config.Brokers[0], wire.MethodReportDeliveries, reports, &answer))
 }
 
 // mintCredit attacks through report, and returns the beneficiary with its cash.
