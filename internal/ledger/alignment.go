@@ -115,10 +115,13 @@ func (p *pairAlignment) identifyChain(generation uint16, sequence uint64) paywor
 func (p *pairAlignment) takeOutbox() (seals []settlementItem) {
 	p.finalIndexes = map[payword.ChainID]uint16{}
 	for _, item := range p.incoming.outbox {
-		if item.kind == itemClosed {
+		switch item.kind {
+		case itemClosed:
 			p.finalIndexes[p.identifyChain(item.generation, item.sequence)] = uint16(item.value)
-		} else if item.kind == itemSealed {
+		case itemSealed:
 			seals = append(seals, item)
+		case itemEnded, itemSuperseded, itemFirstNumber, itemChainCount:
+			// applyAnnouncements has applied these.
 		}
 	}
 	p.incoming.outbox = nil

@@ -74,4 +74,5 @@ So the disks and the network limit such a restore, which was not run.
 ## Tests
 
 `TestSeededRestoresChangeNoAccountAndCreateNoLaterCredit` runs one to three restores from arbitrary prefixes, with discarded branches, overrides of version 4, and shards whose archives end before an earlier restore.
-6,000 seeds passed, with 226,086 surviving chains, 36,508 conflicts with a survivor, and 8,361 positive and 1,640 negative write-offs.
+6,000 seeds passed, with 226,528 surviving chains, 36,152 conflicts with a survivor, and 7,688 positive and 2,064 negative write-offs.
+`TestSeededHistoriesMatchTheOracleAcrossARestore` passed 600 seeds of 40 histories.

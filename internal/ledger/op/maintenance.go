@@ -114,8 +114,8 @@ type StartGeneration struct {
 	unrouted
 	// Generation must exceed every generation that the shard ever had.
 	Generation uint16
-	// IsConsistent says that all shards are restored together, to a consistent cut or
-	// with a reconciliation, so the audit keeps its checks between shards.
+	// IsConsistent says that all shards are restored together and aligned, so the audit keeps
+	// its checks between shards. Only the logs of release 0.5 and earlier have false.
 	IsConsistent bool
 }
 

@@ -54,8 +54,8 @@ type Restored struct {
 	Damage []string `json:"damage"`
 	// WriteOff is the value that payees have redeemed from chains whose payment is lost, less the value that payers
 	// have settled for lost redemptions. Audit has the sum of all restores.
-	WriteOff int64 `json:"restore_write_off"`
-	Audit ledger.AuditResult `json:"audit"`
+	WriteOff int64              `json:"restore_write_off"`
+	Audit    ledger.AuditResult `json:"audit"`
 }
 
 // Restore rebuilds every shard from its last snapshot and all entries after it,
