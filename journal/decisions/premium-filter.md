@@ -15,6 +15,13 @@ A refusal of a premium file marks the token as refused, which changes that text.
 | An audio group whose default is premium | Keep its free members, or remove its variants | Remove them if another variant remains, because a switch would otherwise play another language or a commentary |
 | A title whose free renditions cannot play alone | | `publish` refuses it. One that is already published keeps the premium renditions without which it cannot play. A title that is all premium is accepted |
 
+**Cost.** After a purchase, the time from `emptied` to `playing` was as follows, in three runs each, in headless Chromium with a CDN on loopback and a load average near 100 on 32 cores.
+A real network adds its round trips. video.js is the slowest, since it loads the first segment before it can seek.
+
+| hls.js | Shaka (HLS) | dash.js | video.js (HLS) |
+| --- | --- | --- | --- |
+| 120 to 209 ms | 231 to 346 ms | 96 to 147 ms | 697 to 837 ms |
+
 **What failed.**
 
 - After a purchase, dash.js stayed in the free AdaptationSet, because it chooses one set by its own rule. The reload now selects a set with the same content and a higher bit rate than any before, through the public API.
@@ -28,4 +35,4 @@ They now filter the multivariant playlist too, with the function that `publish` 
 **The ordinary expiry** was reported as `not_entitled`, because a gateway sent that refusal when it removed the viewer from the premium swarm. It now removes it silently. An announcement can still cross the expiry, so a page also drops that code
 once its own entitlement has ended.
 
-**Tests.** `web/test/premium-filter.test.js` checks 1,000 random ladders of each format against the generator's model, and catches six planted bugs. `web/test/reload.test.js` checks the state that each player keeps.
+**Tests.** `web/test/premium-filter.test.js` checks 1,000 random ladders of each format against the generator's model, and catches six planted bugs. One run of 40,000 ladders of each format also passed. `web/test/reload.test.js` checks the state that each player keeps.
