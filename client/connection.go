@@ -61,6 +61,8 @@ type connectionHost interface {
 	handleNewLink(now time.Time)
 	// findMessageDeadline returns when a message forces a frame, or zero.
 	findMessageDeadline(now time.Time) time.Time
+	// findFrameCause returns why a frame is due. It precedes appendMessages.
+	findFrameCause(now time.Time) FrameCause
 	// appendMessages appends the messages that have no reply, and starts the requests that join the frame.
 	appendMessages(frame []byte, now time.Time) []byte
 	// handleWelcome receives each login, with isRenewal if it replaces an expired one. An error ends the link.

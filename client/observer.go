@@ -17,6 +17,9 @@ type Observer struct {
 	// Balance is called for every reply that carries the account's balance, after
 	// the other events of that reply.
 	Balance func(BalanceEvent)
+	// Frame is called just before each frame leaves. Unlike the others, it may run concurrently
+	// with other callbacks, and it must neither block nor call the Client.
+	Frame func(FrameCause)
 }
 
 // Timing describes a request with all its retries.

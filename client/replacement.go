@@ -227,8 +227,10 @@ func (n *connection) openVerifiedLink(ctx context.Context, attempt *dialAttempt,
 		lastID = n.env.requests.allocateRequestID()
 		frame = protocol.AppendMessage(frame, lastID, &protocol.GetBalance{})
 	}
+	cause := n.env.findLoginCause()
 	return n.openLink(ctx, attempt, func(opened *link) error {
 		opened.helloID = helloID
+		n.env.observeFrame(cause)
 		if err := opened.conn.WriteFrame(frame); err != nil {
 			return err
 		}

@@ -45,11 +45,16 @@ func (n *connection) sendDueFrame(now time.Time) {
 	}
 	link := n.link
 	var err error
+	var cause FrameCause
+	if n.env.config.Observer.Frame != nil {
+		cause = n.host.findFrameCause(now)
+	}
 	if frame := n.buildFrame(now); len(frame) > 0 {
 		n.env.stats.FramesSent++
 		link.writing, link.sentAt = true, now
 		n.env.schedule(now)
 		n.env.mutex.Unlock()
+		n.env.observeFrame(cause)
 		err = link.conn.WriteFrame(frame)
 		n.env.mutex.Lock()
 		link.writing = false
