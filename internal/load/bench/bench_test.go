@@ -9,11 +9,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/load/bench"
 	"github.com/novellastream/chunkpay/internal/load/cluster"
 	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/load/harness"
 	"github.com/novellastream/chunkpay/internal/load/measure"
+	"github.com/novellastream/chunkpay/internal/load/network"
 	"github.com/novellastream/chunkpay/internal/load/report"
 	"github.com/novellastream/chunkpay/internal/load/workload"
 )
@@ -94,6 +96,33 @@ func TestRunWithOwnClusterAndFault(t *testing.T) {
 	}
 }
 
+func TestViewersSwitchTheirTitleOnTheirConnections(t *testing.T) {
+	const switchCount = 60
+	options := newOptions(t, 8,
+		workload.Event{At: 1, Type: workload.Switch, Count: 100},
+		workload.Event{At: 2, Type: workload.Switch, Count: switchCount, Over: 1},
+	)
+	// Without other exits, every new pair is of a next episode, and no crash loosens the check of an account.
+	options.Workload.Viewers.MeanSession, options.Workload.Catalog.TitleDuration = 1e9, 24*3600
+	options.Workload.Cheaters = workload.Cheaters{}
+	options.GeneratorCount = 2
+	result := testutil.Must(harness.Run(t.Context(), options))
+	var summary strings.Builder
+	result.WriteSummary(&summary)
+	t.Log("\n" + summary.String())
+	testutil.RequireEqual(t, "violations", result.CountViolations(), 0)
+	testutil.RequireEqual(t, "pending redemptions", *result.Counts[measure.RedemptionsPending], 0)
+	testutil.RequireEqual(t, "switches", *result.Counts[measure.TitleSwitches], 100+switchCount)
+	testutil.RequireEqual(t, "logins during the run", result.Service.FramesByCause["login"], 0)
+	later := measure.SumIntervals(result.Measurements.Seconds[2:]...)
+	if later.CountFramesByCause()["join"] == 0 || later.Counters[measure.PairsFormed] == 0 || later.Counters[measure.Payments] == 0 {
+		t.Error("expected joins, new pairs and payments after the switches")
+	}
+	if network.CanCountSegments && *result.Service.TotalPacketsPerViewerSecond <= *result.Service.PacketsPerViewerSecond {
+		t.Error("the packets of both directions do not exceed those that viewers sent")
+	}
+}
+
 func TestReportSeparatesTheViewersOfALostGateway(t *testing.T) {
 	options := newOptions(t, 8, workload.Event{At: 1, Type: workload.Fault, Action: workload.Kill, Target: workload.Gateway, For: 1})
 	result, err := harness.Run(t.Context(), options)
@@ -108,7 +137,7 @@ func TestReportSeparatesTheViewersOfALostGateway(t *testing.T) {
 }
 
 func TestReportsOfTwoWorkersMerge(t *testing.T) {
-	options := newOptions(t, 3)
+	options := newOptions(t, 3, workload.Event{At: 1, Type: workload.Switch, Count: 50, Over: 1})
 	options.Cluster = clustertest.Start(t, cluster.Options{}).Config
 	options.WorkerCount, options.StartTime = 2, time.Now().Add(4*time.Second)
 	reports := make([]*report.Report, options.WorkerCount)
@@ -132,6 +161,9 @@ func TestReportsOfTwoWorkersMerge(t *testing.T) {
 	checkReport(t, merged)
 	if len(merged.Run.ServiceNodes) != merged.Run.NodeCount {
 		t.Errorf("sampled nodes are %v, expected %d", merged.Run.ServiceNodes, merged.Run.NodeCount)
+	}
+	if count := *merged.Counts[measure.TitleSwitches]; count != *reports[0].Counts[measure.TitleSwitches]+*reports[1].Counts[measure.TitleSwitches] || count == 0 {
+		t.Errorf("the merged report has %d switches, expected the positive sum of the workers'", count)
 	}
 	if *merged.Accounts.Checked != *merged.Accounts.Count {
 		t.Errorf("the workers checked %d accounts, and the ledger has %d", *merged.Accounts.Checked, *merged.Accounts.Count)

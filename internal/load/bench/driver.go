@@ -25,6 +25,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/load/harness"
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/network"
+	"github.com/novellastream/chunkpay/internal/load/schedule"
 )
 
 const (
@@ -103,7 +104,7 @@ func newDriver(environment *harness.Environment, options Options) (harness.Drive
 }
 
 // startLoops starts loopCount loops, and gives each title, most popular first, to
-// the loop with the fewest viewers.
+// the loop with the fewest viewers. An episode has the loop of the title that its viewers began with.
 func (d *driver) startLoops(loopCount int) {
 	for range loopCount {
 		d.loops = append(d.loops, startEventLoop(d.Recorder))
@@ -114,6 +115,11 @@ func (d *driver) startLoops(loopCount int) {
 		index := slices.Index(loads, slices.Min(loads))
 		loads[index] += audiences[title]
 		d.loopsByTitle[title] = d.loops[index]
+	}
+	for _, action := range d.Part.Actions {
+		if action.Kind == schedule.Switch {
+			d.loopsByTitle[action.Title] = d.loopsByTitle[d.Part.Viewers[action.Viewer].Title]
+		}
 	}
 }
 

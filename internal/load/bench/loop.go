@@ -58,13 +58,17 @@ func startEventLoop(recorder *measure.Recorder) *eventLoop {
 	return l
 }
 
-// addViewer puts a new viewer in its swarm.
-func (l *eventLoop) addViewer(added *viewer, now time.Time) {
-	name := added.session.Swarm
+// getSwarm returns the swarm with name, which it creates if there is none.
+func (l *eventLoop) getSwarm(name string) *swarm {
 	if l.swarms[name] == nil {
 		l.swarms[name] = newSwarm()
 	}
-	added.swarm = l.swarms[name]
+	return l.swarms[name]
+}
+
+// addViewer puts a new viewer in its swarm.
+func (l *eventLoop) addViewer(added *viewer, now time.Time) {
+	added.swarm = l.getSwarm(added.swarmName)
 	if added.session.Kind == schedule.Resume {
 		l.initialViewers = append(l.initialViewers, added)
 	} else {

@@ -21,6 +21,9 @@ const sessionDescriptionSize = 102
 // ScoreCandidate makes the best of any list a draw by Zipf rank: the largest of weights
 // divided by exponential variates is each one in proportion to its weight.
 func (v *viewer) ScoreCandidate(candidate *pairing.Candidate, _ bool) float64 {
+	if v.swarm == nil {
+		return 0
+	}
 	uploader := v.swarm.uploaders[candidate.Handle.Account]
 	if uploader == nil || uploader == v || v.ticket == nil || v.unreachable != nil && slices.Contains(v.unreachable, uploader.session.Index) {
 		return 0
@@ -94,7 +97,7 @@ func (v *viewer) Connect(plan *pairing.Pair) {
 func (p *pair) relayOffer(relay *pair, uploader *viewer) {
 	loop, roundTrip := p.downloader.loop, p.downloader.driver.options.ViewerRoundTrip
 	loop.runAfter(2*roundTrip, func(now time.Time) {
-		if p.isClosed || relay.isClosed || uploader.isStopped || !relay.uploader.isNeighbourOf(uploader) {
+		if p.isClosed || relay.isClosed || uploader.swarm != p.downloader.swarm || !relay.uploader.isNeighbourOf(uploader) {
 			p.closeUnconnected(now)
 			return
 		}
@@ -121,6 +124,13 @@ func (v *viewer) handleSignal(signal client.Signal, offerID uint64, now time.Tim
 	p := v.loop.offers[offerID]
 	switch signal.Kind { //nolint:exhaustive // The other kinds all refuse an offer.
 	case client.SignalOffer:
+		if v.swarm == nil {
+			return // Between two titles, the shipped connection has no peer that could answer.
+		}
+		if p != nil && p.downloader.swarm != v.swarm {
+			_ = v.client.SendSignal(signal.Peer, client.SignalDecline, nil) // Without it, the offer times out.
+			return
+		}
 		if p != nil {
 			p.acceptOffer(v)
 		}

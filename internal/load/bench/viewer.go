@@ -16,6 +16,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/load/workload"
 	"github.com/novellastream/chunkpay/internal/viewer/pairing"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -45,6 +46,10 @@ type viewer struct {
 	// unpaidDownloadLimiter is nil unless the viewer is a nonpayer.
 	unpaidDownloadLimiter *rate.Limiter
 
+	// swarmName is that of swarm. It is empty, and swarm nil, between two titles.
+	swarmName string
+	// switchCount is the number of titles that the viewer has ended.
+	switchCount int32
 	// account is zero, and ticket nil, until the gateway has named them.
 	account   payword.AccountID
 	ticket    *client.Ticket
@@ -97,7 +102,7 @@ func (s *slot) precedes(other *slot) bool {
 func startViewer(d *driver, loop *eventLoop, session *harness.Session) (*viewer, error) {
 	now := time.Now()
 	v := &viewer{
-		driver: d, loop: loop, session: session, rank: unranked, spareKbps: uint32(session.Upload.UploadMbps * 1000),
+		driver: d, loop: loop, session: session, swarmName: session.Swarm, rank: unranked, spareKbps: uint32(session.Upload.UploadMbps * 1000),
 		random:   rand.New(rand.NewPCG(uint64(d.Workload.Seed), uint64(session.Index)<<32|uint64(session.Position))),
 		position: session.Position, positionAt: now, isHonest: session.Behavior == workload.Honest, isFunded: session.IsFunded,
 	}
@@ -119,7 +124,7 @@ func startViewer(d *driver, loop *eventLoop, session *harness.Session) (*viewer,
 	configuration.Handlers = client.Handlers{
 		Connected:     func(welcome client.Welcome) { v.post(func(now time.Time) { v.handleConnected(welcome, now) }) },
 		Disconnected:  func(error) { v.post(func(time.Time) { v.isConnected = false }) },
-		Ticket:        func(ticket *client.Ticket) { v.post(func(now time.Time) { v.ticket = ticket; v.updatePairs(now) }) },
+		Ticket:        func(ticket *client.Ticket) { v.post(func(now time.Time) { v.handleTicket(ticket, now) }) },
 		Peers:         func(candidates []client.Candidate) { v.post(func(now time.Time) { v.handlePeers(candidates, now) }) },
 		Signal:        v.receiveSignal,
 		HandleChanged: func(handle payword.Handle) { v.post(func(time.Time) { v.handleNewHandle(handle) }) },
@@ -148,6 +153,9 @@ func (v *viewer) countsAsLoad() bool {
 
 // announce also reports the playback since the last call, as the shipped peer does.
 func (v *viewer) announce(now time.Time) {
+	if v.swarmName == "" {
+		return
+	}
 	if !v.announcedAt.IsZero() {
 		elapsed := now.Sub(v.announcedAt)
 		playedKiB := elapsed.Seconds() * workload.ChunksPerSecond * payword.ChunkSize / 1024
@@ -158,7 +166,7 @@ func (v *viewer) announce(now time.Time) {
 	playedCount := uint32(now.Sub(v.positionAt).Seconds() * workload.ChunksPerSecond)
 	// Announce fails only for a title that client.New has already refused.
 	_ = v.client.Announce(client.Announce{
-		Title:           v.session.Swarm,
+		Title:           v.swarmName,
 		Position:        v.position + playedCount,
 		ChunksPerMinute: 60 * workload.ChunksPerSecond,
 		HeldBehind:      min(v.initialHeldCount+playedCount, uint32(v.session.Upload.CacheMiB*(1<<20)/payword.ChunkSize)),
@@ -189,11 +197,24 @@ func (v *viewer) post(event func(now time.Time)) {
 
 func (v *viewer) handleConnected(welcome client.Welcome, now time.Time) {
 	v.account, v.isConnected = welcome.Account, true
-	if v.spareKbps > 0 && v.rank == unranked {
-		v.swarm.addUploader(v)
-	}
+	v.addToUploaders()
 	v.planner.ResetSearch()
 	v.countDueSlots(now)
+}
+
+// addToUploaders lists the viewer in its swarm, if it uploads and has logged in.
+func (v *viewer) addToUploaders() {
+	if v.spareKbps > 0 && v.rank == unranked && v.swarm != nil && v.account != (payword.AccountID{}) {
+		v.swarm.addUploader(v)
+	}
+}
+
+// handleTicket ignores the ticket of an earlier title, as the shipped peer does.
+func (v *viewer) handleTicket(ticket *client.Ticket, now time.Time) {
+	if ticket.Ticket.Title == protocol.DigestTitle(v.swarmName) {
+		v.ticket = ticket
+		v.updatePairs(now)
+	}
 }
 
 func (v *viewer) handlePeers(candidates []client.Candidate, now time.Time) {
@@ -217,7 +238,7 @@ func (v *viewer) getDemand() pairing.Demand {
 }
 
 func (v *viewer) updatePairs(now time.Time) {
-	if v.slots != nil && !v.isStopped && !v.loop.isEnded {
+	if v.slots != nil && v.swarm != nil && !v.isStopped && !v.loop.isEnded {
 		v.isComplete = v.planner.Update(v.getDemand(), now)
 	}
 }
@@ -317,10 +338,18 @@ func (v *viewer) payDueChunks(now time.Time) {
 	}
 }
 
-// stop removes the viewer from its swarm and ends its pairs.
 func (v *viewer) stop(isAbrupt bool, now time.Time) {
 	v.isStopped = true
+	v.leaveSwarm(isAbrupt, now)
+}
+
+// leaveSwarm removes the viewer from its swarm and ends its pairs.
+func (v *viewer) leaveSwarm(isAbrupt bool, now time.Time) {
+	if v.swarm == nil {
+		return
+	}
 	v.swarm.removeUploader(v)
+	v.swarm, v.swarmName = nil, ""
 	v.planner.Restart()
 	for _, upload := range slices.Clone(v.uploads) {
 		upload.close(now, isAbrupt)

@@ -137,12 +137,14 @@ func (c *cheater) earnTokens(ctx context.Context, tokenCount int) (*payword.Rede
 		}
 	})
 	defer payer.Close()
-	// A victim that exits sends no notification.
-	for isNotified := false; !isNotified && ctx.Err() == nil && victim.Connected(); {
+	// A victim that exits or switches its title closes the payer without a notification.
+	for isDecided := false; !isDecided && ctx.Err() == nil && victim.Connected(); {
 		select {
 		case <-notifications:
-			isNotified = true
+			isDecided = true
 		case <-time.After(time.Second):
+			_, err := payer.Pay(0)
+			isDecided = errors.Is(err, client.ErrClosed)
 		}
 	}
 	commitments := payer.TakeCommitments()

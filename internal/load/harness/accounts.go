@@ -37,6 +37,8 @@ type account struct {
 	isFunded   bool
 	// reloadsWallet is set if the schedule has a Return of the viewer.
 	reloadsWallet bool
+	// switchesTitle is set if the schedule has a Switch of the viewer, which updates Title.
+	switchesTitle bool
 	// wallet is nil before the first session and after an orderly exit.
 	wallet *client.MemoryStore
 }
@@ -90,9 +92,9 @@ func (g *generator) fundAccounts(ctx context.Context, idleCount int) error {
 		}
 	}
 	for _, action := range g.Part.Actions {
-		if action.Kind == schedule.Return {
-			g.accounts[action.Viewer].reloadsWallet = true
-		}
+		a := g.accounts[action.Viewer]
+		a.reloadsWallet = a.reloadsWallet || action.Kind == schedule.Return
+		a.switchesTitle = a.switchesTitle || action.Kind == schedule.Switch
 	}
 	if err := checkResults(g.admin.Deposit(ctx, deposits)); err != nil {
 		return fmt.Errorf("fund the viewers: %w", err)

@@ -52,6 +52,7 @@ func (g *generator) newCheaterAccount(a *account) cheat.Account {
 	return cheat.Account{Record: a.record, Connect: func(device int) (*client.Client, error) {
 		configuration, gateways := g.newClientConfig(a), g.Cluster.ListPublicAddresses()
 		configuration.Directory = client.StaticGateways(gateways[(int(a.Index)+device)%len(gateways)])
+		configuration.Observer.Frame = func(client.FrameCause) { g.Recorder.AddCount(measure.FormatFrameCounter("cheater"), 1) }
 		return client.New(configuration)
 	}}
 }

@@ -23,7 +23,7 @@ func (g *generator) dialService(ctx context.Context, viewer *account, address st
 	bindLoopbackSource(dialer, g.chooseSourceAddress(viewer), address)
 	socket, err := g.segments.Dial(ctx, dialer, address)
 	if errors.Is(err, syscall.EADDRNOTAVAIL) {
-		g.abort(fmt.Errorf("this host has no ephemeral port left for %s: widen net.ipv4.ip_local_port_range, "+
+		g.Abort(fmt.Errorf("this host has no ephemeral port left for %s: widen net.ipv4.ip_local_port_range, "+
 			"add gateway addresses, or add workers: %w", address, err))
 	}
 	return socket, err
@@ -53,12 +53,15 @@ func checkCertificate(ctx context.Context, address string, settings *tls.Config)
 	return nil
 }
 
-// sampleSegments records the segments that viewers have sent, in each scrapeSeconds from start.
+// sampleSegments records the segments between viewers and the service, at the end of each second from start.
 func (g *generator) sampleSegments(ctx context.Context, start time.Time) {
 	if !network.CanCountSegments {
 		return
 	}
-	for boundary := range iterateScrapeTimes(ctx, start, g.Workload.SecondCount()) {
-		g.Recorder.AddCountAt(boundary.Add(-time.Second), measure.ViewerPackets, g.segments.TakeCount())
+	for boundary := range iterateSampleTimes(ctx, start, g.Workload.SecondCount(), 1) {
+		// The first sample counts as set-up.
+		second, segments := boundary.Add(-time.Second), g.segments.TakeCounts()
+		g.Recorder.AddCountAt(second, measure.ViewerPackets, segments.SentCount)
+		g.Recorder.AddCountAt(second, measure.TotalPackets, segments.SentCount+segments.ReceivedCount)
 	}
 }

@@ -52,6 +52,8 @@ type Environment struct {
 	// Book must be told of every payment: see RecordPaymentSent and RecordPaymentAccepted.
 	Book   *verify.Book
 	Logger *slog.Logger
+	// Abort ends the run with an error that makes its figures meaningless.
+	Abort context.CancelCauseFunc
 	// FormatSwarm returns the Session.Swarm of a title.
 	FormatSwarm func(title int32) string
 	// RoundTrip is added to the gateway connection of every session. NewDriver may set it.
@@ -92,6 +94,9 @@ type Viewer interface {
 	Client() *client.Client
 	// Seek jumps to a chunk, without blocking.
 	Seek(position uint32)
+	// SwitchTitle ends the current title as a page does, and plays title from its start with the same client.
+	// It does not block. The result waits until the earlier title's tokens are redeemed, or ctx ends.
+	SwitchTitle(ctx context.Context, title int32) (waitRedeemed func() error)
 	// Leave ends the session and closes the client, which redeems what it holds.
 	Leave(context.Context) error
 	// Abort ends the session at once, with no message.
@@ -114,6 +119,8 @@ type Session struct {
 	DueAt time.Time
 	// IsFunded reports whether the account can pay for the whole run.
 	IsFunded bool
+	// SwitchesTitle is set if the schedule has a schedule.Switch of the viewer.
+	SwitchesTitle bool
 	// Client is complete but for Handlers. Its Observer feeds the Recorder and the
 	// Book, and its Dialer is a *client.TLSDialer.
 	Client client.Config

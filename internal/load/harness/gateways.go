@@ -25,11 +25,11 @@ const (
 	scrapeTimeout = 2 * time.Second
 )
 
-// iterateScrapeTimes waits for and yields start, each scrapeSeconds after it, and the end of
+// iterateSampleTimes waits for and yields start, each intervalSeconds after it, and the end of
 // secondCount seconds. It stops early if ctx ends.
-func iterateScrapeTimes(ctx context.Context, start time.Time, secondCount int) iter.Seq[time.Time] {
+func iterateSampleTimes(ctx context.Context, start time.Time, secondCount, intervalSeconds int) iter.Seq[time.Time] {
 	return func(yield func(time.Time) bool) {
-		for second := 0; second < secondCount+scrapeSeconds; second += scrapeSeconds {
+		for second := 0; second < secondCount+intervalSeconds; second += intervalSeconds {
 			boundary := start.Add(time.Duration(min(second, secondCount)) * time.Second)
 			if sleep.Until(ctx, boundary) != nil || !yield(boundary) {
 				return
@@ -69,7 +69,7 @@ func sampleGateways(ctx context.Context, recorder *measure.Recorder, settings *c
 // One that is killed loses the frames since its last sample.
 func sampleGateway(ctx context.Context, recorder *measure.Recorder, scraper *http.Client, name, address string, start time.Time, secondCount int) {
 	var previous *gatewaySample
-	for boundary := range iterateScrapeTimes(ctx, start, secondCount) {
+	for boundary := range iterateSampleTimes(ctx, start, secondCount, scrapeSeconds) {
 		current, err := scrapeGateway(ctx, scraper, address)
 		if err != nil {
 			continue

@@ -46,8 +46,6 @@ type generator struct {
 	clientLogger *slog.Logger
 	// hostsByName maps a host name to its IP addresses, a []string.
 	hostsByName sync.Map
-	// abort ends the run with an error that makes its figures meaningless.
-	abort context.CancelCauseFunc
 
 	// accounts and sessions are indexed like Part.Viewers. A session is nil while
 	// its viewer is not watching.
@@ -59,7 +57,7 @@ type generator struct {
 	startTime atomic.Pointer[time.Time]
 	// returnPermits has one element for each viewer that is logging in after a disconnect event.
 	returnPermits chan struct{}
-	// exits counts the sessions that are redeeming their last tokens.
+	// exits counts the sessions that are redeeming their last tokens, or those of an earlier title.
 	exits sync.WaitGroup
 }
 
@@ -165,7 +163,7 @@ func (g *generator) run(ctx context.Context, start time.Time, reportSecond func(
 func (g *generator) markMeasured(start time.Time) {
 	for _, counter := range []measure.Counter{
 		measure.ChainsOpened, measure.OpensRefused, measure.Payments, measure.UnearnedCredit, measure.HonestTokensCredited,
-		measure.RedemptionsAcknowledged, measure.RedemptionsRefused, measure.RedemptionsPending,
+		measure.RedemptionsAcknowledged, measure.RedemptionsRefused, measure.RedemptionsPending, measure.TitleSwitches,
 	} {
 		g.Recorder.AddCountAt(start, counter, 0)
 	}
@@ -190,6 +188,8 @@ func (g *generator) playActions(ctx context.Context, start time.Time) error {
 		switch action.Kind {
 		case schedule.Seek:
 			slot.Load().viewer.Seek(action.Position)
+		case schedule.Switch:
+			slot.Load().switchTitle(ctx, action.Title, dueAt)
 		case schedule.Disconnect:
 			slot.Load().disconnect(ctx, dueAt.Add(action.For))
 		case schedule.Prepare:

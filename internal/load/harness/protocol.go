@@ -98,7 +98,7 @@ func runJob(ctx context.Context, abort context.CancelCauseFunc, definition Defin
 	if err != nil {
 		return err
 	}
-	g.abort = abort
+	g.Abort = abort
 	addresses := g.Cluster.ListPublicAddresses()
 	if err := checkCertificate(ctx, addresses[work.PartIndex%len(addresses)], g.viewerTLS); err != nil {
 		return err

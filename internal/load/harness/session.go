@@ -2,6 +2,7 @@ package harness
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net"
 	"sync/atomic"
@@ -27,6 +28,8 @@ const (
 	returnPeriod = 90 * time.Second
 	// matchTimeout is the time after which a joiner without a commitment counts as unmatched.
 	matchTimeout = 5 * time.Second
+	// joinPeriod is the time from the start of a title in which the frames of pairing count towards the join.
+	joinPeriod = 15 * time.Second
 )
 
 // session is one running Session. It observes the session's client.
@@ -37,6 +40,8 @@ type session struct {
 	// viewer is set before isStarted, and before the session is published in generator.sessions.
 	viewer    Viewer
 	isStarted atomic.Bool
+	// titleStartedAt is dueAt, or the time of the session's last switch.
+	titleStartedAt atomic.Pointer[time.Time]
 	// reconnectAt is the end of the session's last disconnect event, or nil.
 	reconnectAt atomic.Pointer[time.Time]
 	// configuredAddress stands for a name with one IP address for each host.
@@ -93,6 +98,7 @@ func (g *generator) newSession(action schedule.Action, dueAt time.Time) (*sessio
 		a.wallet = new(client.MemoryStore)
 	}
 	s := &session{generator: g, account: a, dueAt: dueAt, configuredAddress: g.drawGatewayAddress()}
+	s.titleStartedAt.Store(&s.dueAt)
 	s.isFirstCommitmentDue.Store(action.Kind == schedule.Arrive)
 	configuration := g.newClientConfig(a)
 	configuration.Wallet, configuration.Address = a.wallet, s.configuredAddress
@@ -101,7 +107,9 @@ func (g *generator) newSession(action schedule.Action, dueAt time.Time) (*sessio
 		dialer = network.DelayDialer(dialer, g.RoundTrip)
 	}
 	configuration.Dialer, configuration.Directory = dialer, g.newDirectorySource(dialer)
-	configuration.Observer = client.Observer{Open: s.observeOpen, Redeem: s.observeRedemption, Balance: s.observeBalance}
+	configuration.Observer = client.Observer{
+		Open: s.observeOpen, Redeem: s.observeRedemption, Balance: s.observeBalance, Frame: s.observeFrame,
+	}
 	if !a.reloadsWallet {
 		// Background saves are invisible unless the wallet is read again.
 		configuration.Policy.SaveInterval = unusedSaveInterval
@@ -109,7 +117,7 @@ func (g *generator) newSession(action schedule.Action, dueAt time.Time) (*sessio
 	return s, &Session{
 		Viewer: a.Viewer, Upload: g.Workload.UploadClasses[a.Class], Swarm: g.getSwarmName(a.Title),
 		Position: action.Position, Played: action.For, Kind: action.Kind, DueAt: dueAt, IsFunded: a.isFunded,
-		Client:                configuration,
+		SwitchesTitle: a.switchesTitle, Client: configuration,
 		AddPendingRedemptions: func(count int) { s.otherPendingCount += count },
 	}
 }
@@ -132,6 +140,23 @@ func (s *session) leave(ctx context.Context) {
 	pendingCount := s.viewer.Client().Stats().PendingRedemptions + s.otherPendingCount
 	s.account.record.RecordExit(startedAt, pendingCount)
 	s.generator.Recorder.AddCount(measure.RedemptionsPending, int64(pendingCount))
+}
+
+// switchTitle starts the next episode, to which the account also returns after an abrupt exit.
+func (s *session) switchTitle(ctx context.Context, title int32, dueAt time.Time) {
+	g, startedAt := s.generator, time.Now()
+	s.account.Title = title
+	s.titleStartedAt.Store(&dueAt)
+	g.Recorder.AddCountAt(dueAt, measure.TitleSwitches, 1)
+	waitRedeemed := s.viewer.SwitchTitle(ctx, title)
+	g.exits.Go(func() {
+		// If the session has ended meanwhile, its exit records the outcome.
+		if err := waitRedeemed(); err != nil && !errors.Is(err, client.ErrClosed) {
+			g.Logger.Debug("viewer did not redeem its earlier title", "account", s.account.record.ID(), "error", err)
+			s.account.record.RecordUnknownOutcome()
+		}
+		s.account.record.RecordTitleSwitch(startedAt)
+	})
 }
 
 func (s *session) abort() {
@@ -180,6 +205,18 @@ func (s *session) isUndisturbed(dueAt time.Time) bool {
 	reconnectAt := s.generator.reconnectAt.Load()
 	return reconnectAt != nil && s.reconnectAt.Load() == nil && s.dueAt.Before(*reconnectAt) &&
 		dueAt.After(*reconnectAt) && dueAt.Sub(*reconnectAt) < returnPeriod
+}
+
+// observeFrame separates the pairing of a viewer that has just started a title from later replacements.
+func (s *session) observeFrame(cause client.FrameCause) {
+	name := string(cause)
+	if cause == client.FrameCausePairing {
+		name = "replacement"
+		if time.Since(*s.titleStartedAt.Load()) < joinPeriod {
+			name = string(client.FrameCauseJoin)
+		}
+	}
+	s.generator.Recorder.AddCount(measure.FormatFrameCounter(name), 1)
 }
 
 func (s *session) observeOpen(event client.OpenEvent) {

@@ -39,8 +39,10 @@ const (
 	// GatewayFrames counts the WebSocket frames that gateways received. It is exact
 	// for the whole run, but not for each second.
 	GatewayFrames Counter = "gateway_frames"
-	// ViewerPackets counts the TCP segments that viewers sent to the service, with the same precision.
+	// ViewerPackets counts the TCP segments that viewers sent to the service. TotalPackets also counts those they received.
 	ViewerPackets Counter = "viewer_packets"
+	TotalPackets  Counter = "total_packets"
+	TitleSwitches Counter = "title_switches"
 	// UnmatchedJoiners is the part of FundedJoiners that had no commitment after 5 s.
 	FundedJoiners    Counter = "funded_joiners"
 	UnmatchedJoiners Counter = "unmatched_joiners"

@@ -2,6 +2,7 @@ package network
 
 import (
 	"cmp"
+	"errors"
 	"net"
 	"syscall"
 
@@ -17,42 +18,41 @@ const (
 
 // AddSocketOption makes dialer set an integer option on each socket, after its other options.
 func AddSocketOption(dialer *net.Dialer, level, option, value int) {
-	setOtherOptions := dialer.Control
-	dialer.Control = func(network, address string, socket syscall.RawConn) error {
-		if setOtherOptions != nil {
-			if err := setOtherOptions(network, address, socket); err != nil {
-				return err
-			}
-		}
+	addControl(dialer, func(socket syscall.RawConn) error {
 		var optionError error
 		err := socket.Control(func(descriptor uintptr) { optionError = unix.SetsockoptInt(int(descriptor), level, option, value) })
 		return cmp.Or(err, optionError)
-	}
+	})
 }
 
 func limitSegmentSize(dialer *net.Dialer) {
 	AddSocketOption(dialer, unix.IPPROTO_TCP, unix.TCP_MAXSEG, maxSegmentSize)
 }
 
-// countSentSegments returns 0 for a closed socket. With isClosing, it adds the segments
-// that the kernel sends once the count can no longer be read: the FIN, and the
-// acknowledgement of the other side's FIN if that has not arrived.
-func countSentSegments(socket *net.TCPConn, isClosing bool) (count int64) {
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return 0
-	}
-	_ = raw.Control(func(descriptor uintptr) {
+// countSegments returns 0 for a closed socket. With isClosing, it adds the segments that follow once the
+// counts can no longer be read: the FIN and its acknowledgement. If the other side's FIN has not arrived,
+// that acknowledgement carries it, and is acknowledged in turn.
+func countSegments(socket syscall.RawConn, isClosing bool) (counts Segments) {
+	_ = socket.Control(func(descriptor uintptr) {
 		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
 		if err != nil {
 			return
 		}
-		switch count = int64(info.Segs_out); {
+		counts = Segments{int64(info.Segs_out), int64(info.Segs_in)}
+		switch {
 		case isClosing && info.State == unix.BPF_TCP_ESTABLISHED:
-			count += 2
+			counts = Segments{counts.SentCount + 2, counts.ReceivedCount + 1}
 		case isClosing && info.State == unix.BPF_TCP_CLOSE_WAIT:
-			count++
+			counts = Segments{counts.SentCount + 1, counts.ReceivedCount + 1}
 		}
 	})
-	return count
+	return counts
+}
+
+// countFailedDial returns the least segments of a dial that ended with err: its SYN, and the reset of a refusal.
+func countFailedDial(err error) Segments {
+	if errors.Is(err, unix.ECONNREFUSED) {
+		return Segments{SentCount: 1, ReceivedCount: 1}
+	}
+	return Segments{SentCount: 1}
 }

@@ -2,11 +2,16 @@
 
 package network
 
-import "net"
+import (
+	"net"
+	"syscall"
+)
 
 // CanCountSegments reports whether the kernel counts the segments of a socket.
 const CanCountSegments = false
 
 func limitSegmentSize(*net.Dialer) {}
 
-func countSentSegments(*net.TCPConn, bool) int64 { return 0 }
+func countSegments(syscall.RawConn, bool) Segments { return Segments{} }
+
+func countFailedDial(error) Segments { return Segments{} }

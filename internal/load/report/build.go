@@ -46,6 +46,11 @@ func Build(run Run, measurements *measure.Measurements) *Report {
 	r.Service.FramesPerViewerSecond = divideCount(during, measure.GatewayFrames, float64(during.Counters[measure.ConnectedViewers]))
 	r.Service.SteadyFramesPerViewerSecond = divideCount(steady, measure.GatewayFrames, float64(steady.Counters[measure.ConnectedViewers]))
 	r.Service.PacketsPerViewerSecond = divideCount(during, measure.ViewerPackets, float64(during.Counters[measure.ConnectedViewers]))
+	r.Service.TotalPacketsPerViewerSecond = divideCount(during, measure.TotalPackets, float64(during.Counters[measure.ConnectedViewers]))
+	if run.Workload != nil {
+		r.Service.PeakPacketsRatio = computePeakPacketsRatio(seconds, run.Workload.Events)
+	}
+	r.Service.FramesByCause = during.CountFramesByCause()
 	r.Service.GatewayImbalance = computeImbalance(measurements.GatewayConnections)
 	r.Generator.CPUSeconds = divideCount(during, measure.GeneratorCPU, 1e6)
 	r.Generator.LagP99Millis = findQuantile(during.Histograms[measure.GeneratorLag], 0.99, time.Millisecond)
@@ -58,7 +63,7 @@ func Build(run Run, measurements *measure.Measurements) *Report {
 	}
 	r.UnredeemedAge.P99 = findQuantile(withDrain.Histograms[measure.UnredeemedAge], 0.99, time.Second)
 	r.Counts = findCounts(during, measure.ChainsOpened, measure.OpensRefused, measure.Payments,
-		measure.SignallingMessages, measure.RedemptionsAcknowledged, measure.RedemptionsRefused)
+		measure.SignallingMessages, measure.RedemptionsAcknowledged, measure.RedemptionsRefused, measure.TitleSwitches)
 	r.Counts[measure.RedemptionsPending] = findCount(whole, measure.RedemptionsPending)
 	r.Violations = findCounts(whole, measure.Violations...)
 
@@ -106,6 +111,9 @@ func BuildSecond(index int, second measure.Interval) Second {
 		P99Millis:    map[measure.Distribution]*float64{},
 		ServiceCores: divideCount(second, measure.ServiceCPU, 1e6),
 		PeerShare:    computeRatio(second, measure.PeerBytes, measure.PlayedBytes),
+
+		TotalPackets:  findCount(second, measure.TotalPackets),
+		FramesByCause: second.CountFramesByCause(),
 	}
 	if second.Counters[measure.PlayedBytes] > 0 {
 		row.OriginMbps = new(float64(second.Counters[measure.OriginBytes]+second.Counters[measure.SeedBytes]) * 8 / 1e6)

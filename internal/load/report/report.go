@@ -58,7 +58,11 @@ type Report struct {
 		FramesPerViewerSecond       *float64 `json:"frames_per_viewer_s"`
 		SteadyFramesPerViewerSecond *float64 `json:"steady_frames_per_viewer_s"`
 		PacketsPerViewerSecond      *float64 `json:"packets_per_viewer_s"`
+		TotalPacketsPerViewerSecond *float64 `json:"total_packets_per_viewer_s"`
+		PeakPacketsRatio            *float64 `json:"peak_packets_ratio"`
 		GatewayImbalance            *float64 `json:"gateway_imbalance"`
+		// FramesByCause counts the frames that viewers sent.
+		FramesByCause map[string]int64 `json:"frames_by_cause"`
 	} `json:"service"`
 	Generator struct {
 		CPUSeconds   *float64 `json:"cpu_s"`
@@ -142,6 +146,9 @@ type Second struct {
 	ServiceCores *float64                          `json:"service_cores"`
 	PeerShare    *float64                          `json:"peer_share"`
 	OriginMbps   *float64                          `json:"origin_mbit_s"`
+	// TotalPackets counts both directions between the viewers and the service.
+	TotalPackets  *int64           `json:"total_packets"`
+	FramesByCause map[string]int64 `json:"frames_by_cause"`
 }
 
 // CountViolations returns the sum of all violations.

@@ -54,6 +54,9 @@ func (r *Report) WriteSummary(output io.Writer) {
 	printRow("gateways", "%s frames (%s steady) and %s packets per viewer-second, imbalance %s",
 		formatValue("%.3f", r.Service.FramesPerViewerSecond, 1), formatValue("%.3f", r.Service.SteadyFramesPerViewerSecond, 1),
 		formatValue("%.3f", r.Service.PacketsPerViewerSecond, 1), formatValue("%.2f", r.Service.GatewayImbalance, 1))
+	printRow("both directions", "%s packets per viewer-second; the busiest %d s had %s times the rate before the first event",
+		formatValue("%.3f", r.Service.TotalPacketsPerViewerSecond, 1), peakSecondCount, formatValue("%.2f", r.Service.PeakPacketsRatio, 1))
+	printRow("frames by cause", "%s", formatFrameCauses(r.Service.FramesByCause))
 	printRow("generator", "CPU %s, memory %s, lag p99 %s",
 		formatSeconds(r.Generator.CPUSeconds), formatMemory(r.Generator.PeakRSSBytes), formatMillis(r.Generator.LagP99Millis))
 	if r.Load.PairFraction != nil {
@@ -148,6 +151,9 @@ func (r *Report) listWarnings() (warnings []string) {
 func (s Second) String() string {
 	line := fmt.Sprintf("%4d s  %s viewers  %d payments  %d opens  %d redemptions  redeem p99 %s", s.Second+1,
 		formatCount(s.Viewers), s.Payments, s.Opens, s.Redemptions, formatMillis(s.P99Millis[measure.RedeemLatency]))
+	if s.TotalPackets != nil {
+		line += fmt.Sprintf("  %d packets", *s.TotalPackets)
+	}
 	if s.ServiceCores != nil {
 		line += fmt.Sprintf("  %.2f service cores", *s.ServiceCores)
 	}

@@ -17,6 +17,7 @@ const (
 	stepExit
 	stepReturn
 	stepEvent
+	stepSwitch
 )
 
 type step struct {
@@ -25,7 +26,9 @@ type step struct {
 	subject int32
 	// ordinal counts the earlier steps of the same event.
 	ordinal int32
-	kind    stepKind
+	// title is the one that a stepSeek or stepExit belongs to. A switch makes such a step obsolete.
+	title int32
+	kind  stepKind
 }
 
 type stepQueue []step
@@ -41,12 +44,15 @@ func (q *stepQueue) Pop() any {
 }
 
 // viewerState is what the simulation remembers of a viewer. A watching viewer
-// has at most one pending stepSeek or stepExit.
+// has at most one pending stepSeek or stepExit for its title.
 type viewerState struct {
 	exitAt, offlineUntil workload.Seconds
 	// position is where a returning viewer resumes, and while the viewer is
 	// watching, its position minus the current time.
-	position   workload.Seconds
+	position workload.Seconds
+	title    int32
+	// nextTitle is the episode that a pending stepSwitch starts, or noTitle.
+	nextTitle  int32
 	isWatching bool
 	// isReplaced is set once a replacement has arrived, so that an exit after a
 	// return does not grow the audience again.
@@ -67,12 +73,12 @@ type simulation struct {
 	watchingCount int
 }
 
-const anyTitle = -1
+const anyTitle, noTitle = -1, -2
 
 // Build returns the schedule of a valid workload.
 func Build(source *workload.Workload) *Schedule {
 	s := &simulation{
-		Schedule:   &Schedule{workload: source},
+		Schedule:   &Schedule{workload: source, TitleCount: source.CountTitles()},
 		random:     newRandom(source.Seed, audienceStream),
 		titles:     NewZipf(source.Catalog.TitleCount, source.Catalog.ZipfExponent),
 		candidates: map[int32][]int32{anyTitle: nil},
@@ -114,7 +120,11 @@ func (s *simulation) enqueue(next step) {
 }
 
 func (s *simulation) emit(kind Kind, viewer int32, position workload.Seconds) {
-	s.Actions = append(s.Actions, Action{At: s.now.Duration(), Viewer: viewer, Kind: kind, Position: uint32(position * workload.ChunksPerSecond)})
+	action := Action{At: s.now.Duration(), Viewer: viewer, Kind: kind, Position: uint32(position * workload.ChunksPerSecond)}
+	if kind == Switch {
+		action.Title = s.states[viewer].title
+	}
+	s.Actions = append(s.Actions, action)
 }
 
 func (s *simulation) drawPosition() workload.Seconds {
@@ -132,15 +142,23 @@ func (s *simulation) runStep(current step) {
 		s.runEvent(current)
 	case stepReturn:
 		s.beginSession(Return, viewer, s.states[viewer].position)
+	case stepSwitch:
+		s.switchTitle(viewer)
 	case stepSeek:
-		if s.states[viewer].isWatching {
+		if s.isWatching(viewer, current.title) {
 			s.play(Seek, viewer, s.drawPosition())
 		}
 	case stepExit:
-		if s.states[viewer].isWatching {
+		if s.isWatching(viewer, current.title) {
 			s.exitSession(viewer)
 		}
 	}
+}
+
+// isWatching reports whether viewer has a session that plays title, which may be anyTitle.
+func (s *simulation) isWatching(viewer, title int32) bool {
+	state := &s.states[viewer]
+	return state.isWatching && (title == anyTitle || title == state.title)
 }
 
 func (s *simulation) addViewer(kind Kind, title int32, position workload.Seconds) {
@@ -149,14 +167,14 @@ func (s *simulation) addViewer(kind Kind, title int32, position workload.Seconds
 	}
 	viewer := int32(len(s.Viewers))
 	s.Viewers = append(s.Viewers, Viewer{Index: viewer, Title: title, Initial: kind == Resume})
-	s.states = append(s.states, viewerState{})
+	s.states = append(s.states, viewerState{title: title, nextTitle: noTitle})
 	s.beginSession(kind, viewer, position)
 }
 
 func (s *simulation) beginSession(kind Kind, viewer int32, position workload.Seconds) {
 	s.states[viewer].isWatching = true
 	s.states[viewer].exitAt = s.drawTime(s.workload.Viewers.MeanSession)
-	for _, key := range []int32{anyTitle, s.Viewers[viewer].Title} {
+	for _, key := range []int32{anyTitle, s.states[viewer].title} {
 		if list, isTracked := s.candidates[key]; isTracked {
 			s.candidates[key] = append(list, viewer)
 		}
@@ -171,7 +189,8 @@ func (s *simulation) play(kind Kind, viewer int32, position workload.Seconds) {
 	s.emit(kind, viewer, position)
 	state := &s.states[viewer]
 	state.position = position - s.now
-	next := step{at: min(state.exitAt, s.workload.Catalog.TitleDuration-state.position), kind: stepExit, subject: viewer}
+	exitAt := min(state.exitAt, s.workload.Catalog.TitleDuration-state.position)
+	next := step{at: exitAt, kind: stepExit, subject: viewer, title: state.title}
 	if rate := s.workload.Viewers.SeeksPerHour; rate > 0 {
 		if seekAt := s.drawTime(workload.Seconds(3600 / rate)); seekAt < next.at {
 			next.at, next.kind = seekAt, stepSeek
@@ -208,7 +227,7 @@ func (s *simulation) exitSession(viewer int32) {
 }
 
 // runEvent performs one arrival or exit of a join or leave event, which are
-// evenly spaced, or all of a disconnect event.
+// evenly spaced, or all of another event.
 func (s *simulation) runEvent(current step) {
 	event := &s.workload.Events[current.subject]
 	title := int32(anyTitle)
@@ -225,6 +244,9 @@ func (s *simulation) runEvent(current step) {
 		if viewer, isFound := s.drawWatchingViewer(title); isFound {
 			s.endSession(Leave, viewer)
 		}
+	case workload.Switch:
+		s.enqueueSwitches(event)
+		return
 	default:
 		s.disconnectViewers(event)
 		return
@@ -252,7 +274,7 @@ func (s *simulation) drawWatchingViewer(title int32) (viewer int32, isFound bool
 	for len(list) > 0 && !isFound {
 		index, last := s.random.IntN(len(list)), len(list)-1
 		viewer, list[index], list = list[index], list[last], list[:last]
-		isFound = s.states[viewer].isWatching
+		isFound = s.isWatching(viewer, title)
 	}
 	s.candidates[title] = list
 	return viewer, isFound

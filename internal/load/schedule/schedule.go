@@ -13,10 +13,11 @@ import (
 	"github.com/novellastream/chunkpay/internal/load/workload"
 )
 
-// Viewer is one account. It watches one title, in one or more sessions.
+// Viewer is one account. It watches in one or more sessions.
 type Viewer struct {
 	// Index is unique among the viewers of all parts.
 	Index int32
+	// Title is the first title that the viewer watches. Only a Switch changes it.
 	Title int32
 	// Ring numbers the ring, over all parts, of a viewer whose Behavior is workload.Ring.
 	Ring int32
@@ -54,6 +55,8 @@ const (
 	Linger
 	// Prepare brings a device online before its Arrive.
 	Prepare
+	// Switch starts the next episode within a session. All viewers of an episode began with one title.
+	Switch
 )
 
 // IsInitial reports whether an action of this kind precedes second 0.
@@ -68,7 +71,9 @@ type Action struct {
 	Viewer int32
 	// Position is the chunk at which a session begins or a Seek lands.
 	Position uint32
-	Kind     Kind
+	// Title is the one that a Switch starts.
+	Title int32
+	Kind  Kind
 }
 
 // Schedule is the whole audience of a run.
@@ -80,15 +85,19 @@ type Schedule struct {
 	Actions []Action
 	// PeakCount is the largest number of simultaneous sessions.
 	PeakCount int
+	// TitleCount exceeds every title. The episodes of switch events follow the workload's own titles.
+	TitleCount int
 }
 
 // Part is the share of a Schedule that one generator process runs.
 type Part struct {
 	Viewers []Viewer
 	Actions []Action
+	// TitleCount is that of the Schedule.
+	TitleCount int
 }
 
-// CountAudiences returns the number of viewers of each title that has any.
+// CountAudiences returns the number of viewers that begin with each title that has any.
 func (p *Part) CountAudiences() map[int32]int { return countAudiences(p.Viewers) }
 
 func countAudiences(viewers []Viewer) map[int32]int {
@@ -114,7 +123,7 @@ func newRandom(seed int64, stream uint64) *rand.Rand {
 func (s *Schedule) ExtractPart(partIndex, partCount int) *Part {
 	partOf := s.assignParts(partCount)
 	viewers, partOf, lingerActions := s.addLinger(s.assignRoles(partOf, partCount), partOf)
-	part := new(Part)
+	part := &Part{TitleCount: s.TitleCount}
 	localIndexes := make([]int32, len(viewers))
 	for index, viewer := range viewers {
 		if int(partOf[index]) == partIndex {

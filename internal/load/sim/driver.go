@@ -125,7 +125,7 @@ func newDriver(ctx context.Context, environment *harness.Environment, options Op
 		return nil, err
 	}
 	environment.RoundTrip = roundTrip
-	catalog, err := buildCatalog(source)
+	catalog, err := buildCatalog(source, environment.Part.TitleCount)
 	if err != nil {
 		return nil, err
 	}
@@ -164,13 +164,7 @@ func usesSegments(source *workload.Workload) bool {
 	return source.Network != nil || len(source.Renditions) > 0
 }
 
-func buildCatalog(source *workload.Workload) (*synthetic.Catalog, error) {
-	titleCount := source.Catalog.TitleCount
-	for _, event := range source.Events {
-		if event.Title != nil {
-			titleCount = max(titleCount, *event.Title+1)
-		}
-	}
+func buildCatalog(source *workload.Workload, titleCount int) (*synthetic.Catalog, error) {
 	duration := convertPosition(source.Catalog.ChunkCount())
 	if !usesSegments(source) {
 		return synthetic.NewCatalog(uint64(source.Seed), titleCount, duration)
@@ -218,8 +212,17 @@ func (d *driver) formatSwarm(title int32) string {
 
 // StartViewer implements harness.Driver.
 func (d *driver) StartViewer(session *harness.Session) (harness.Viewer, error) {
+	first, err := d.startTitle(session, nil)
+	if err != nil {
+		return nil, err
+	}
+	return &page{client: first.getClient(), waitForViewer: func() *viewer { return first }}, nil
+}
+
+// startTitle starts the viewer of session. previous is that of the session's last title, or nil.
+func (d *driver) startTitle(session *harness.Session, previous *viewer) (*viewer, error) {
 	session.Swarm = d.formatSwarm(session.Title)
-	v, err := d.newViewer(session)
+	v, err := d.newViewer(session, previous)
 	if err != nil {
 		return nil, err
 	}
@@ -319,7 +322,7 @@ func (d *driver) EndRun() {
 // Close implements harness.Driver.
 func (d *driver) Close() {
 	for _, v := range d.listViewers() {
-		v.Abort()
+		v.abort()
 	}
 	for _, prepared := range d.preparedDevices {
 		if prepared.seeder != nil {

@@ -53,8 +53,8 @@ type nonpayer struct {
 	ticket  atomic.Pointer[client.Ticket]
 }
 
-func (d *driver) startNonpayer(session *harness.Session, config client.Config, title *manifest.Title, track uint16, transport peer.Transport) (*nonpayer, error) {
-	n := &nonpayer{environment: d.environment, title: title, track: track, transport: transport, candidates: make(chan []client.Candidate, 1)}
+func (d *driver) newNonpayer(config client.Config, track uint16, transport peer.Transport) (*nonpayer, error) {
+	n := &nonpayer{environment: d.environment, track: track, transport: transport, candidates: make(chan []client.Candidate, 1)}
 	config.PeerKey, config.Handlers.Ticket = protocol.PeerKey{1}, n.ticket.Store
 	config.Handlers.Peers = func(candidates []client.Candidate) { sendIfReady(n.candidates, slices.Clone(candidates)) }
 	config.Handlers.Signal = func(signal client.Signal) {
@@ -64,19 +64,21 @@ func (d *driver) startNonpayer(session *harness.Session, config client.Config, t
 		}
 	}
 	var err error
-	if n.client, err = client.New(config); err != nil {
-		return nil, err
-	}
+	n.client, err = client.New(config)
+	return n, err
+}
+
+// start visits the uploaders of title from second 0 on. It may follow stop.
+func (n *nonpayer) start(d *driver, title *manifest.Title, swarm string) {
 	ctx, cancel := context.WithCancel(d.ctx)
-	n.cancel = cancel
+	n.title, n.cancel = title, cancel
 	n.goroutines.Go(func() {
 		select {
 		case <-d.begun:
-			n.visitUploaders(ctx, session.Swarm)
+			n.visitUploaders(ctx, swarm)
 		case <-ctx.Done():
 		}
 	})
-	return n, nil
 }
 
 func sendIfReady[Value any](channel chan<- Value, value Value) {

@@ -64,6 +64,38 @@ func TestSmallSwarmPlaysAndPays(t *testing.T) {
 	}
 }
 
+func TestViewersSwitchTheirTitleOnTheirConnections(t *testing.T) {
+	for name, additions := range map[string]string{"plain": "", "network": smallRenditions + smallNetwork} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			source := parseSmallWorkload(additions)
+			source.Viewers.MeanSession, source.Catalog.TitleDuration, source.Cheaters.FalseSupply = 1e9, 3600, 0
+			viewerCount := source.Viewers.InitialCount
+			source.Events = []workload.Event{
+				{At: 1, Type: workload.Switch, Count: viewerCount, Over: 1},
+				{At: 3, Type: workload.Switch, Count: viewerCount},
+				{At: 3.001, Type: workload.Leave, Count: 2},
+			}
+			result := testutil.Must(harness.Run(t.Context(), harness.Options{
+				Driver: NewDefinition(&Options{NoSeeding: true}), Workload: source,
+				Launch: cluster.Options{Executable: clustertest.BuildExecutable(t), GatewayCount: 1},
+			}))
+			var summary strings.Builder
+			result.WriteSummary(&summary)
+			t.Log("\n" + summary.String())
+			testutil.RequireEqual(t, "violations", result.CountViolations(), 0)
+			testutil.RequireEqual(t, "pending redemptions", *result.Counts[measure.RedemptionsPending], 0)
+			testutil.RequireEqual(t, "switches", *result.Counts[measure.TitleSwitches], int64(2*viewerCount))
+			frames := result.Service.FramesByCause
+			testutil.RequireEqual(t, "logins during the run", frames["login"], 0)
+			lastTitle := measure.SumIntervals(result.Measurements.Seconds[3:]...)
+			if frames["join"] == 0 || lastTitle.Histograms[measure.StartupTime].CountSamples() == 0 {
+				t.Error("no viewer joined and started its last title")
+			}
+		})
+	}
+}
+
 func TestOptionsThatDoNotApplyAreRefused(t *testing.T) {
 	for _, testCase := range []struct {
 		options                 Options

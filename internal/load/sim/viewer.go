@@ -29,7 +29,7 @@ const (
 	corruptUploadMbps = 20
 )
 
-// viewer is one session: a peer and the player that reads from it.
+// viewer is one title of a session: a peer and the player that reads from it.
 type viewer struct {
 	*device
 	driver   *driver
@@ -37,6 +37,8 @@ type viewer struct {
 	peer     *peer.Peer
 	settings peer.Settings
 	player   player
+	// connection is nil unless the session switches its title. Otherwise the peer owns its connection.
+	connection *peer.Connection
 	// nonpayer is nil unless the viewer is one. Its peer then has no client.
 	nonpayer *nonpayer
 
@@ -57,10 +59,13 @@ type viewer struct {
 	finished bool
 }
 
-func (d *driver) newViewer(session *harness.Session) (*viewer, error) {
+// newViewer takes over the device and the connection of previous, unless that is nil.
+func (d *driver) newViewer(session *harness.Session, previous *viewer) (*viewer, error) {
 	v := &viewer{driver: d, session: session}
 	var err error
-	if v.device, err = d.takeDevice(session); err != nil {
+	if previous != nil {
+		v.device, v.connection, v.nonpayer = previous.device, previous.connection, previous.nonpayer
+	} else if v.device, err = d.takeDevice(session); err != nil {
 		return nil, err
 	}
 	v.settings = peer.Settings{UploadBitsPerSecond: v.uploadLimit, CacheSize: getCacheSize(session), ReadAhead: d.options.ReadAhead}
@@ -86,9 +91,12 @@ func (d *driver) newViewer(session *harness.Session) (*viewer, error) {
 		transport = corruptingTransport{transport, d.environment.Recorder}
 	case workload.Nonpayer:
 		config.Client = nil
-		if v.nonpayer, err = d.startNonpayer(session, clientConfig, title, v.getTrackIndex(), transport); err != nil {
-			return nil, err
+		if v.nonpayer == nil {
+			if v.nonpayer, err = d.newNonpayer(clientConfig, v.getTrackIndex(), transport); err != nil {
+				return nil, err
+			}
 		}
+		v.nonpayer.start(d, title, session.Swarm)
 	}
 	config.Transports, config.Settings = []peer.Transport{transport}, v.settings
 	if session.Kind == schedule.Resume {
@@ -98,7 +106,7 @@ func (d *driver) newViewer(session *harness.Session) (*viewer, error) {
 	if v.seeder != nil {
 		config.Store = v.seeder.OverlayStore(title, config.Store)
 	}
-	if v.peer, err = peer.New(config); err != nil {
+	if err = v.startPeer(config); err != nil {
 		return nil, fmt.Errorf("viewer %d: %w", session.Index, err)
 	}
 	if v.seeder != nil {
@@ -192,16 +200,14 @@ func (v *viewer) play(ctx context.Context, position uint32, requestedAt time.Tim
 	v.unplayedSize = v.player.play(ctx, convertPosition(position), requestedAt)
 }
 
-// Client implements harness.Viewer.
-func (v *viewer) Client() *client.Client {
+func (v *viewer) getClient() *client.Client {
 	if v.nonpayer != nil {
 		return v.nonpayer.client
 	}
 	return v.peer.Client()
 }
 
-// Seek implements harness.Viewer.
-func (v *viewer) Seek(position uint32) {
+func (v *viewer) seek(position uint32) {
 	requestedAt := time.Now()
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
@@ -248,8 +254,14 @@ func countBilledBytes(statistics peer.Statistics) int64 {
 	return statistics.TokensOwed * payword.ChunkSize
 }
 
-// recordExit records the figures of a session whose peer has stopped.
+// recordExit records the figures of a session whose peer and seeder have stopped.
 func (v *viewer) recordExit() {
+	v.recordTitle()
+	v.driver.recordSeeding(v.device, v.session)
+}
+
+// recordTitle records the figures of a peer that has stopped.
+func (v *viewer) recordTitle() {
 	v.recordPlayback(false)
 	statistics, recorder := v.peer.Statistics(), v.driver.environment.Recorder
 	switch v.session.Behavior { //nolint:exhaustive // The other cheaters upload like honest viewers.
@@ -258,7 +270,6 @@ func (v *viewer) recordExit() {
 	case workload.CorruptChunk:
 		recorder.AddCheaterResult(workload.CorruptChunk, measure.CheaterResult{Gain: int64(statistics.Earned)})
 	}
-	v.driver.recordSeeding(v.device, v.session)
 	v.driver.removeViewer(v)
 }
 
@@ -272,8 +283,7 @@ func (v *viewer) beginLinger() {
 	}
 }
 
-// Leave implements harness.Viewer.
-func (v *viewer) Leave(ctx context.Context) error {
+func (v *viewer) leave(ctx context.Context) error {
 	v.stopPlayback()
 	if v.session.Linger > 0 && v.nonpayer == nil {
 		v.beginLinger()
@@ -287,19 +297,21 @@ func (v *viewer) Leave(ctx context.Context) error {
 	if v.nonpayer != nil {
 		return errors.Join(v.peer.Close(ctx), v.nonpayer.client.Close(ctx))
 	}
-	var seederErr error
+	var errs []error
 	if v.seeder != nil {
-		seederErr = v.seeder.Close(ctx)
+		errs = append(errs, v.seeder.Close(ctx))
 	}
 	if err := v.peer.Close(ctx); !errors.Is(err, peer.ErrClosed) { // The seeder closes a peer that it has kept.
-		return errors.Join(seederErr, err)
+		errs = append(errs, err)
 	}
-	return seederErr
+	if v.connection != nil {
+		errs = append(errs, v.connection.Close(ctx))
+	}
+	return errors.Join(errs...)
 }
 
-// Abort implements harness.Viewer.
-func (v *viewer) Abort() {
-	v.Client().Abort()
+func (v *viewer) abort() {
+	v.getClient().Abort()
 	v.stopPlayback()
 	v.peer.Abort()
 	if v.seeder != nil {

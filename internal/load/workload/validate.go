@@ -129,7 +129,7 @@ func (e Event) validate(v *validator, prefix string, duration Seconds) {
 	checkRange(v, prefix+"at_s", e.At, 0, duration)
 	checkRange(v, prefix+"over_s", e.Over, 0, maxDuration)
 	checkRange(v, prefix+"for_s", e.For, 0, maxDuration)
-	if !checkChoice(v, prefix+"type", e.Type, Join, Leave, Disconnect, Fault) {
+	if !checkChoice(v, prefix+"type", e.Type, Join, Leave, Switch, Disconnect, Fault) {
 		return
 	}
 	checkApplies := func(field string, isSet bool, types ...EventType) {
@@ -137,8 +137,8 @@ func (e Event) validate(v *validator, prefix string, duration Seconds) {
 			v.failf("%s%s does not apply to type %q", prefix, field, e.Type)
 		}
 	}
-	checkApplies("count", e.Count != 0, Join, Leave, Disconnect)
-	checkApplies("over_s", e.Over != 0, Join, Leave)
+	checkApplies("count", e.Count != 0, Join, Leave, Switch, Disconnect)
+	checkApplies("over_s", e.Over != 0, Join, Leave, Switch)
 	checkApplies("title", e.Title != nil, Join, Leave)
 	checkApplies("online_before_s", e.OnlineBefore != 0, Join)
 	checkRange(v, prefix+"online_before_s", e.OnlineBefore, 0, max(e.At, 0))
@@ -149,7 +149,7 @@ func (e Event) validate(v *validator, prefix string, duration Seconds) {
 		checkRange(v, prefix+"title", *e.Title, 0, maxTitleCount)
 	}
 	switch e.Type {
-	case Join, Leave, Disconnect:
+	case Join, Leave, Switch, Disconnect:
 		checkRange(v, prefix+"count", e.Count, 1, maxViewerCount)
 	case Fault:
 		checkChoice(v, prefix+"action", e.Action, Kill, Pause, Isolate, WipeDisk, RestoreOldDisk)

@@ -129,6 +129,7 @@ type EventType string
 const (
 	Join       EventType = "join"
 	Leave      EventType = "leave"
+	Switch     EventType = "switch"
 	Disconnect EventType = "disconnect"
 	Fault      EventType = "fault"
 )
@@ -194,6 +195,17 @@ func (w *Workload) Scale(factor float64) (*Workload, error) {
 		return nil, fmt.Errorf("at scale %v: %w", factor, err)
 	}
 	return &scaled, nil
+}
+
+// CountTitles returns the number of titles up to the last one that the catalog or an event names.
+func (w *Workload) CountTitles() int {
+	titleCount := w.Catalog.TitleCount
+	for _, event := range w.Events {
+		if event.Title != nil {
+			titleCount = max(titleCount, *event.Title+1)
+		}
+	}
+	return titleCount
 }
 
 // SecondCount returns the number of seconds that the run begins.
