@@ -24,10 +24,11 @@ func repeatUnknownCall(ctx context.Context, reply protocol.Message, call func(co
 	return nil
 }
 
-// mayHideEarlierCredit reports whether reply refuses a redemption without saying how far its chain is credited.
+// mayHideEarlierCredit reports whether reply has a result that credits nothing and lacks the credited index, so
+// that it omits what an earlier copy has credited. Most refusals lack the index, as do all results of a broker of 0.5.0.
 func mayHideEarlierCredit(reply protocol.Message) bool {
 	redeemed, isRedeemed := reply.(*protocol.Redeemed)
 	return isRedeemed && slices.ContainsFunc(redeemed.Results, func(result protocol.RedeemResult) bool {
-		return result.Code != protocol.CodeOK && !result.CreditedIndex.IsKnown
+		return result.CreditedCount == 0 && !result.CreditedIndex.IsKnown
 	})
 }

@@ -35,6 +35,8 @@ func TestUnknownCallIsRepeatedOnlyForATrueReply(t *testing.T) {
 		"credited by the first":   {[]protocol.Code{unknown, ok}, 0, buildRedeemed(protocol.RedeemResult{CreditedIndex: index}), ok},
 		"closed by the first":     {[]protocol.Code{unknown, ok}, 0, buildRedeemed(protocol.RedeemResult{Code: protocol.CodeAlreadyFinal, CreditedIndex: index}), ok},
 		"closed without an index": {[]protocol.Code{unknown, ok}, 0, buildRedeemed(protocol.RedeemResult{Code: protocol.CodeAlreadyFinal}), unknown},
+		"no credit and no index":  {[]protocol.Code{unknown, ok}, 0, buildRedeemed(protocol.RedeemResult{}), unknown},
+		"credit without an index": {[]protocol.Code{unknown, ok}, 0, buildRedeemed(protocol.RedeemResult{CreditedCount: 2}), ok},
 		"partly refused repeat":   {[]protocol.Code{unknown, ok}, 0, buildRedeemed(protocol.RedeemResult{Code: protocol.CodeRateLimited}), unknown},
 	} {
 		synctest.Test(t, func(t *testing.T) {
