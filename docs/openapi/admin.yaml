@@ -700,7 +700,7 @@ components:
         replicas: {type: array, items: {$ref: '#/components/schemas/ReplicaStatus'}}
         at_minimum_quorum: {type: boolean, description: One more reboot or failure would stop the shard.}
         generation: {type: integer, format: int64}
-        ledger_version: {type: integer, format: int64, description: 3 once every broker runs release 0.4.}
+        ledger_version: {type: integer, format: int64, description: 5 once every broker runs release 0.6.}
         period: {type: integer, format: int64}
         account_count: {type: integer, format: int64}
         open_chain_count: {type: integer, format: int64}
