@@ -7,8 +7,6 @@ import (
 	"runtime/debug"
 
 	"github.com/shirou/gopsutil/v4/mem"
-
-	"github.com/novellastream/chunkpay/internal/load/workload"
 )
 
 const (
@@ -26,13 +24,7 @@ func (w *worker) planMemory() (heapBytes int, err error) {
 	if err != nil {
 		return 0, nil // The generators keep the smallest heap.
 	}
-	viewerCount := w.Workload.Viewers.InitialCount
-	for _, event := range w.Workload.Events {
-		if event.Type == workload.Join {
-			viewerCount += event.Count
-		}
-	}
-	viewerCount /= w.WorkerCount
+	viewerCount := w.Workload.CountViewers() / w.WorkerCount
 	if neededBytes := float64(viewerCount) * bytesPerFile * (100 + minGCPercent) / 100; neededBytes > float64(memory.Total) {
 		return 0, fmt.Errorf("%d viewers need over %.0f GiB, and this host has %.0f GiB: lower --scale, for example to %.1g, or add workers",
 			viewerCount, neededBytes/(1<<30), float64(memory.Total)/(1<<30), w.Scale*float64(memory.Total)/neededBytes/10)

@@ -159,14 +159,9 @@ func newDriver(ctx context.Context, environment *harness.Environment, options Op
 	return d, nil
 }
 
-// usesSegments reports whether the titles of source have segments of several chunks, as published ones do.
-func usesSegments(source *workload.Workload) bool {
-	return source.Network != nil || len(source.Renditions) > 0
-}
-
 func buildCatalog(source *workload.Workload, titleCount int) (*synthetic.Catalog, error) {
 	duration := convertPosition(source.Catalog.ChunkCount())
-	if !usesSegments(source) {
+	if !source.HasSegments() {
 		return synthetic.NewCatalog(uint64(source.Seed), titleCount, duration)
 	}
 	var bitsPerSecond []float64

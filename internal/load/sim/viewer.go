@@ -81,7 +81,7 @@ func (d *driver) newViewer(session *harness.Session, previous *viewer) (*viewer,
 		Uplink: &v.uplink, Observer: d.buildObserver(session), Logger: d.environment.Logger,
 	}
 	v.player = chunkPlayer{v}
-	if usesSegments(d.environment.Workload) {
+	if d.environment.Workload.HasSegments() {
 		v.player = &segmentPlayer{v, origin, newRenditionPlan(d.environment.Workload, v.profile, session.Kind.IsInitial())}
 		config.ExternalOrigin = true
 	}

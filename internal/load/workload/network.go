@@ -119,6 +119,17 @@ type Network struct {
 	Queue Millis `json:"queue_ms"`
 }
 
+// CountViewers returns the number of initial viewers and of those that events add.
+func (w *Workload) CountViewers() int {
+	viewerCount := w.Viewers.InitialCount
+	for _, event := range w.Events {
+		if event.Type == Join {
+			viewerCount += event.Count
+		}
+	}
+	return viewerCount
+}
+
 // ListSites returns the sites of the workload's network, if it has any.
 func (w *Workload) ListSites() []Site {
 	if w.Network == nil {

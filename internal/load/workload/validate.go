@@ -64,14 +64,10 @@ func (w *Workload) Validate() error {
 	w.validateNetwork(v)
 	w.Peering.validate(v)
 	w.Cheaters.validate(v)
-	viewerCount := w.Viewers.InitialCount
 	for index, event := range w.Events {
 		event.validate(v, fmt.Sprintf("events[%d].", index), w.Duration)
-		if event.Type == Join {
-			viewerCount += event.Count
-		}
 	}
-	checkRange(v, "viewers.initial_count plus the count of all join events", viewerCount, 1, maxViewerCount)
+	checkRange(v, "viewers.initial_count plus the count of all join events", w.CountViewers(), 1, maxViewerCount)
 	return errors.Join(v.errors...)
 }
 

@@ -53,6 +53,7 @@ type message struct {
 // has delivered it and the receiver reads it.
 type stream struct {
 	internet *Internet
+	shard    *shard
 	flow     *packet.Flow
 	// isUpload marks the direction to the downloader.
 	isUpload, isWithinISP bool
@@ -81,17 +82,17 @@ type conn struct {
 }
 
 func newConnection(downloader, uploader *Host) (downloaderConn, uploaderConn *conn) {
-	uploads, requests := newStream(uploader, downloader), newStream(downloader, uploader)
+	uploads, requests := newStream(uploader, downloader, downloader.shard), newStream(downloader, uploader, downloader.shard)
 	uploads.isUpload, uploads.reverse, requests.reverse = true, requests, uploads
 	return &conn{input: uploads, output: requests}, &conn{input: requests, output: uploads}
 }
 
-func newStream(sender, receiver *Host) *stream {
-	s := &stream{internet: sender.internet, isWithinISP: sender.Profile.ISP == receiver.Profile.ISP}
+func newStream(sender, receiver *Host, owner *shard) *stream {
+	s := &stream{internet: sender.internet, shard: owner, isWithinISP: sender.Profile.ISP == receiver.Profile.ISP}
 	s.readable.L, s.writable.L = &s.mutex, &s.mutex
 	coreRoundTrip := computeCoreRoundTrip(s.internet.settings, sender.Profile, receiver.Profile)
 	path := packet.Path{Sender: &sender.links, Receiver: &receiver.links, CoreDelay: coreRoundTrip / 2}
-	s.flow = packet.NewFlow(s.internet.network, path, packet.DataChannel, s)
+	s.flow = packet.NewFlow(owner.network, path, packet.DataChannel, s)
 	return s
 }
 
@@ -111,9 +112,9 @@ func (s *stream) HandleDelivery(deliveredAt time.Duration) {
 	s.messages[s.deliveredCount].deliveredAt = deliveredAt
 	data := s.messages[s.deliveredCount].data
 	if data != nil && s.isUpload && !s.isReadClosed {
-		s.internet.pairBytes.Add(int64(len(*data)))
+		s.shard.pairBytes.Add(int64(len(*data)))
 		if s.isWithinISP {
-			s.internet.sameISPBytes.Add(int64(len(*data)))
+			s.shard.sameISPBytes.Add(int64(len(*data)))
 		}
 	}
 	s.deliveredCount++
@@ -130,7 +131,7 @@ func (s *stream) abortWriting() {
 	defer s.mutex.Unlock()
 	s.isWriteClosed = true
 	s.writable.Signal()
-	s.internet.submitCommand(s.flow, abortSize)
+	s.shard.submitCommand(s.flow, abortSize)
 }
 
 func (s *stream) appendMessageLocked(data *[]byte, size int) {
@@ -140,7 +141,7 @@ func (s *stream) appendMessageLocked(data *[]byte, size int) {
 	}
 	s.messages = append(s.messages, message{data: data})
 	s.unsentSize += size
-	s.internet.submitCommand(s.flow, size)
+	s.shard.submitCommand(s.flow, size)
 }
 
 func (s *stream) writeMessage(data []byte) error {
@@ -182,8 +183,8 @@ func (c *conn) Read(buffer []byte) (int, error) {
 			return 0, err
 		}
 		c.buffer, c.unread = next.data, *next.data
-		if internet := c.input.internet; rand.N(lagSampleInterval) == 0 {
-			internet.recordLag(max(internet.readClock()-next.deliveredAt, 0))
+		if rand.N(lagSampleInterval) == 0 {
+			c.input.internet.recordLag(max(c.input.shard.readClock()-next.deliveredAt, 0))
 		}
 	}
 	size := copy(buffer, c.unread)

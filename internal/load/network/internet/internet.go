@@ -8,6 +8,7 @@ package internet
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,82 +22,46 @@ type Internet struct {
 	settings  *workload.Network
 	seed      int64
 	recordLag func(time.Duration)
-	startedAt time.Time
-
-	// Only Run uses network, and the flows and links in it.
-	network *packet.Network
-
-	commandMutex sync.Mutex
-	// commands are in order of their time.
-	commands []command
+	shards    []*shard
 
 	// attempts maps the ID of each pending offer to its *attempt.
 	attempts      sync.Map
 	lastAttemptID atomic.Uint64
-
-	pairBytes, sameISPBytes atomic.Int64
 }
 
-// command writes a message of size bytes to flow, or aborts flow if size is abortSize.
-type command struct {
-	at   time.Duration
-	flow *packet.Flow
-	size int
-}
-
-const abortSize = -1
+// viewersPerShard keeps a shard busy for about a third of the time.
+const viewersPerShard = 500
 
 // New returns the Internet of source, which must have a network. Nothing moves until Run is
 // called. recordLag receives samples of how much later than simulated a message was read, which
 // is the error that a shortage of CPU adds to the model.
 func New(source *workload.Workload, recordLag func(time.Duration)) *Internet {
-	return &Internet{
-		settings: source.Network, seed: source.Seed, recordLag: recordLag, startedAt: time.Now(),
-		network: packet.NewNetwork(uint64(source.Seed)),
+	i := &Internet{settings: source.Network, seed: source.Seed, recordLag: recordLag}
+	viewerCount, startedAt := source.CountViewers(), time.Now()
+	for index := range min(1+(viewerCount-1)/viewersPerShard, runtime.GOMAXPROCS(0)) {
+		network := packet.NewNetwork(uint64(source.Seed)<<16 + uint64(index))
+		i.shards = append(i.shards, &shard{startedAt: startedAt, network: network})
 	}
+	return i
 }
 
 // Run advances the simulation with the clock, until ctx ends.
 func (i *Internet) Run(ctx context.Context) {
-	ticker := time.NewTicker(packet.Resolution)
-	defer ticker.Stop()
-	var commands []command
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		clear(commands)
-		i.commandMutex.Lock()
-		commands, i.commands = i.commands, commands[:0]
-		now := i.readClock()
-		i.commandMutex.Unlock()
-		// A command takes effect at its own time, so a late tick delays only the deliveries.
-		for _, next := range commands {
-			i.network.Advance(next.at)
-			if next.size == abortSize {
-				next.flow.Abort()
-			} else {
-				next.flow.Write(next.size)
-			}
-		}
-		i.network.Advance(now)
+	var shards sync.WaitGroup
+	for _, s := range i.shards {
+		shards.Go(func() { s.run(ctx) })
 	}
-}
-
-func (i *Internet) readClock() time.Duration { return time.Since(i.startedAt) }
-
-func (i *Internet) submitCommand(flow *packet.Flow, size int) {
-	i.commandMutex.Lock()
-	defer i.commandMutex.Unlock()
-	i.commands = append(i.commands, command{i.readClock(), flow, size})
+	shards.Wait()
 }
 
 // TakePairBytes returns the bytes that downloaders have received from uploaders since the
 // last call, and the part of them that stayed within one ISP.
 func (i *Internet) TakePairBytes() (total, sameISP int64) {
-	return i.pairBytes.Swap(0), i.sameISPBytes.Swap(0)
+	for _, s := range i.shards {
+		total += s.pairBytes.Swap(0)
+		sameISP += s.sameISPBytes.Swap(0)
+	}
+	return total, sameISP
 }
 
 // Host is one viewer's device. All its connections share its uplink and its downlink.
@@ -104,6 +69,8 @@ type Host struct {
 	Profile  Profile
 	internet *Internet
 	links    packet.Host
+	// shard simulates the host's connections to the origin and to its uploaders.
+	shard *shard
 
 	mutex           sync.Mutex
 	idleOriginConns []*originConn
@@ -116,6 +83,7 @@ func (i *Internet) NewHost(profile Profile) *Host {
 		Jitter: profile.Jitter.Duration(), LossFraction: profile.LossFraction,
 	}
 	h := &Host{Profile: profile, internet: i, links: packet.Host{Uplink: link, Downlink: link}}
+	h.shard = i.shards[int(profile.ViewerIndex)%len(i.shards)]
 	h.links.Uplink.BitsPerSecond, h.links.Downlink.BitsPerSecond = profile.UploadMbps*1e6, profile.DownloadMbps*1e6
 	return h
 }

@@ -17,11 +17,12 @@ import (
 	"github.com/novellastream/chunkpay/peer"
 )
 
-// runInternet calls test in virtual time, with an Internet whose core has a round trip of 20 ms.
+// runInternet calls test in virtual time, with an Internet of two shards whose core has a round trip of 20 ms.
 func runInternet(t *testing.T, test func(*testing.T, *Internet)) {
 	synctest.Test(t, func(t *testing.T) {
 		network := &workload.Network{Queue: 50, CoreRoundTrips: workload.CoreRoundTrips{SameRegion: 20}}
-		internet := New(&workload.Workload{Seed: 1, Network: network}, func(time.Duration) {})
+		viewers := workload.Viewers{InitialCount: 2 * viewersPerShard}
+		internet := New(&workload.Workload{Seed: 1, Viewers: viewers, Network: network}, func(time.Duration) {})
 		go internet.Run(t.Context())
 		test(t, internet)
 	})
@@ -131,6 +132,21 @@ func TestWriteBlocksUntilTheUplinkHasSent(t *testing.T) {
 		if _, err := uploaderConn.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 			t.Errorf("a read from a closed sender returned %v, expected EOF", err)
 		}
+	})
+}
+
+func TestDownloadersOfTwoShardsShareAnUplink(t *testing.T) {
+	runInternet(t, func(t *testing.T, internet *Internet) {
+		uploader, start := addHost(internet, 0, workload.NATOpen, 0), time.Now()
+		var transfers sync.WaitGroup
+		for _, index := range []int32{1, 2} {
+			downloaderConn, uploaderConn, err := connectHosts(t.Context(), addHost(internet, index, workload.NATOpen, 0), uploader)
+			testutil.RequireNoError(t, err)
+			transfers.Go(func() { testutil.Must(uploaderConn.Write(make([]byte, 2_500_000))) })
+			transfers.Go(func() { testutil.Must(io.CopyN(io.Discard, downloaderConn, 2_500_000)) })
+		}
+		transfers.Wait()
+		requireElapsed(t, "two transfers of 20 Mbit", start, 4600*time.Millisecond, 6*time.Second)
 	})
 }
 

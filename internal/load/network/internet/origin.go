@@ -34,7 +34,7 @@ func (h *Host) WaitForRequest(ctx context.Context) error {
 // now on. If ctx ends first, the origin stops sending.
 func (h *Host) WaitForResponse(ctx context.Context, _ time.Time, size int) error {
 	conn := h.takeOriginConn()
-	h.internet.submitCommand(conn.flow, max(size, 1))
+	h.shard.submitCommand(conn.flow, max(size, 1))
 	select {
 	case <-conn.delivered:
 		h.mutex.Lock()
@@ -42,7 +42,7 @@ func (h *Host) WaitForResponse(ctx context.Context, _ time.Time, size int) error
 		h.idleOriginConns = append(h.idleOriginConns, conn)
 		return nil
 	case <-ctx.Done():
-		h.internet.submitCommand(conn.flow, abortSize)
+		h.shard.submitCommand(conn.flow, abortSize)
 		return ctx.Err()
 	}
 }
@@ -56,6 +56,6 @@ func (h *Host) takeOriginConn() (conn *originConn) {
 	}
 	conn = &originConn{delivered: make(chan struct{}, 1)}
 	path := packet.Path{Sender: new(packet.Host), Receiver: &h.links, CoreDelay: originRoundTrip / 2}
-	conn.flow = packet.NewFlow(h.internet.network, path, packet.NewOriginProtocol(path), conn)
+	conn.flow = packet.NewFlow(h.shard.network, path, packet.NewOriginProtocol(path), conn)
 	return conn
 }

@@ -43,7 +43,7 @@ func newTestFlow(network *Network, path Path, protocol Protocol) *testFlow {
 
 func newHost(uploadMbps, downloadMbps float64, delay time.Duration, lossFraction float64) *Host {
 	link := Link{QueueLength: 50 * time.Millisecond, Delay: delay, LossFraction: lossFraction}
-	host := &Host{link, link}
+	host := &Host{Uplink: link, Downlink: link}
 	host.Uplink.BitsPerSecond, host.Downlink.BitsPerSecond = uploadMbps*1e6, downloadMbps*1e6
 	return host
 }

@@ -2,6 +2,7 @@ package packet
 
 import (
 	"math/rand/v2"
+	"sync"
 	"time"
 )
 
@@ -50,8 +51,27 @@ func (l *Link) drawLoss(random *rand.Rand) bool {
 	return l.LossFraction > 0 && random.Float64() < l.LossFraction
 }
 
-// Host is one device's access link.
-type Host struct{ Uplink, Downlink Link }
+// Host is one device's access link. The flows of several Networks may share it concurrently. The
+// difference between those Networks' clocks is then an error in its queues.
+type Host struct {
+	Uplink, Downlink Link
+	// mutex guards the unexported fields of both links.
+	mutex sync.Mutex
+}
+
+// enqueuePacket is Link.enqueuePacket for one of the host's links.
+func (h *Host) enqueuePacket(link *Link, size int, now time.Duration, random *rand.Rand) (exitAt time.Duration, isQueued bool) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return link.enqueuePacket(size, now, random)
+}
+
+// measureDelay returns the time that one of the host's links adds to a packet that needs no link time.
+func (h *Host) measureDelay(link *Link, now time.Duration, random *rand.Rand) time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return link.computeExitTime(now, random) - now
+}
 
 // Path leads from a Sender to a Receiver.
 type Path struct {
@@ -64,8 +84,8 @@ type Path struct {
 // packets that are in the queues now, but takes no link time and is never lost, since the
 // next one would repeat it.
 func (p Path) measureAckDelay(now time.Duration, random *rand.Rand) time.Duration {
-	return p.Receiver.Uplink.computeExitTime(now, random) - now + p.CoreDelay +
-		p.Sender.Downlink.computeExitTime(now, random) - now
+	return p.Receiver.measureDelay(&p.Receiver.Uplink, now, random) + p.CoreDelay +
+		p.Sender.measureDelay(&p.Sender.Downlink, now, random)
 }
 
 // measureRoundTrip returns the round trip of a small packet through the current queues.

@@ -4,7 +4,7 @@
 // a real path. It moves sizes and no bytes.
 //
 // The package performs no I/O and reads no clock: a time is an offset from the start of the
-// simulation, and equal seeds and calls give equal results. Its types are not safe for
+// simulation, and equal seeds and calls give equal results. Only a Host is safe for
 // concurrent use.
 package packet
 

@@ -42,7 +42,7 @@ func (r *receiver) getContiguousOffset() int64 {
 
 func (f *Flow) receivePacket(number int64, now time.Duration) {
 	r, sent := &f.receiver, f.sender.findTransmission(number)
-	receivedAt, hasPassed := f.passLink(&f.path.Receiver.Downlink, sent, now)
+	receivedAt, hasPassed := f.passLink(f.path.Receiver, &f.path.Receiver.Downlink, sent, now)
 	if !hasPassed {
 		return
 	}

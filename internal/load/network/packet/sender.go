@@ -77,7 +77,8 @@ func (f *Flow) transmitSpan(sent span, now time.Duration) {
 	number := s.firstNumber + int64(len(s.unacked.list()))
 	s.unacked.push(transmission{span: sent})
 	s.flightSize += sent.size
-	if exitAt, hasPassed := f.passLink(&f.path.Sender.Uplink, s.findTransmission(number), now); hasPassed {
+	exitAt, hasPassed := f.passLink(f.path.Sender, &f.path.Sender.Uplink, s.findTransmission(number), now)
+	if hasPassed {
 		f.network.scheduleEvent(event{at: exitAt + f.path.CoreDelay, flow: f, number: number, kind: eventArrival})
 	}
 }
@@ -87,10 +88,10 @@ func (s *sender) findTransmission(number int64) *transmission {
 	return &s.unacked.list()[number-s.firstNumber]
 }
 
-// passLink returns when sent leaves link, or records that it was dropped.
-func (f *Flow) passLink(link *Link, sent *transmission, now time.Duration) (exitAt time.Duration, hasPassed bool) {
+// passLink returns when sent leaves a link of host, or records that it was dropped.
+func (f *Flow) passLink(host *Host, link *Link, sent *transmission, now time.Duration) (exitAt time.Duration, hasPassed bool) {
 	if f.protocol.ignoresRandomLoss || !link.drawLoss(f.network.random) {
-		exitAt, hasPassed = link.enqueuePacket(sent.size+f.protocol.headerSize, now, f.network.random)
+		exitAt, hasPassed = host.enqueuePacket(link, sent.size+f.protocol.headerSize, now, f.network.random)
 	}
 	if !hasPassed {
 		sent.isDropped = true
