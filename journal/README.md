@@ -16,6 +16,10 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [Windows, clocks and budgets](decisions/replicated-windows.md)
 - [Reading deposit files](decisions/deposit-files.md)
 - [Erasing a name](decisions/erasure.md)
+- [Absolute indexes](decisions/absolute-indexes.md)
+- [Billing states what the ledger cannot know](decisions/billing-states-the-total.md)
+- [A time in the name of a client's session](decisions/dated-session-names.md)
+- [A later quote corrects the refusal of a purchase that never left](decisions/refused-purchase.md)
 
 ## The ledger and brokers
 
@@ -28,6 +32,8 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [What one round costs a broker](decisions/broker-rounds.md)
 - [Batch windows, and what a lightly loaded broker costs](decisions/batch-windows.md)
 - [What the router does when a leader goes silent](decisions/unknown-outcomes.md)
+- [Settings in every shard](decisions/settings-in-every-shard.md)
+- [What ledger version 5 costs](decisions/cost-of-version-5.md)
 
 ## Replication
 
@@ -46,6 +52,8 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [Telling restores apart, and the packed grant](decisions/restore-identity.md)
 - [Erased and archived text after a crash](decisions/text-after-a-crash.md)
 - [A ring report for a full-size day](decisions/ring-report.md)
+- [A restore changes no account](decisions/restore-changes-no-account.md)
+- [Writer IDs show whether one state descends from another](decisions/writer-ids.md)
 
 ## Gateways
 
@@ -61,6 +69,9 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [Congested networks](decisions/congestion.md)
 - [Making overload end](decisions/overload.md)
 - [First commitments while brokers are overloaded](decisions/broker-overload.md)
+- [Gateways read the frozen accounts](decisions/freeze-lists.md)
+- [Logins expire by the brokers' time alone](decisions/login-time.md)
+- [Dropping SYNs without a capability](decisions/syn-filter-without-capabilities.md)
 
 ## Joins and frames
 
@@ -72,6 +83,7 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [One frame a period](decisions/periodic-frame.md)
 - [Recovering the offload that the periodic frame cost](decisions/upcoming-ranges.md)
 - [Why real peers sent twice the frames of `bench`](decisions/real-peer-frames.md)
+- [Room for new fields in messages](decisions/message-extensions.md)
 
 ## Trackers and swarms
 
@@ -100,6 +112,9 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [One connection for each app](decisions/app-connection.md)
 - [Settling when a session ends](decisions/session-endings.md)
 - [What the wallet holds, and how it is written](decisions/wallet-format.md)
+- [Premium renditions are removed from the playlist](decisions/premium-filter.md)
+- [A manifest has a signed publication number](decisions/publication-number.md)
+- [Each adapter refuses a buffer that the loader has not returned](decisions/verified-buffers.md)
 
 ## Security
 
@@ -124,6 +139,7 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [The deterministic simulation](decisions/simulation.md)
 - [Checking the promises of 0.3.0](decisions/promise-check.md)
 - [The packages of brokers and gateways](decisions/service-packages.md)
+- [Real clients against the real services, in virtual time](decisions/virtual-time-cluster.md)
 
 ## Load tests and past figures
 

@@ -1,6 +1,6 @@
 # Bugs
 
-Each entry says who found the bug, how it showed, its cause, its fix and its test. The [README](../../README.md#known-issues) lists those that are open.
+Each entry says who found the bug, how it showed, its cause, its fix and its test. The [manual](../../docs/known-issues.md) lists those that are open.
 
 - [K1: A bill purchase without `bill_period` charged twice for one quote](K1-bill-purchase-without-a-period.md)
 - [K2: A late copy of a first open escrowed its chains twice](K2-late-first-open.md)

@@ -2,7 +2,6 @@ package docs
 
 import (
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -14,33 +13,41 @@ import (
 )
 
 var (
-	knownIssuePattern      = regexp.MustCompile(`(?m)^\| (K\d+) \|`)
-	expectedFailurePattern = regexp.MustCompile(`(?:ExpectBug\(\w+(?:\.\w+)?, "|expected failure, )(K\d+)`)
+	knownIssuePattern = regexp.MustCompile(`(?m)^\| (K\d+) \|`)
+	// A test that depends on timing is no expected failure, so a comment names its bug.
+	bugTestPattern = regexp.MustCompile(`(?:ExpectBug\(\w+(?:\.\w+)?, "|expected failure, |goal is missed \()(K\d+)`)
 )
 
 func readFile(path string) string {
 	return string(testutil.Must(os.ReadFile(filepath.Join("../..", path))))
 }
 
-func TestKnownIssuesAreTheExpectedFailures(t *testing.T) {
-	listed, tested := map[string]bool{}, map[string]bool{}
-	for _, match := range knownIssuePattern.FindAllStringSubmatch(readFile("README.md"), -1) {
-		listed[match[1]] = true
-	}
+func TestKnownIssuesAreThoseThatTestsShow(t *testing.T) {
+	var tests strings.Builder
 	testutil.RequireNoError(t, fs.WalkDir(os.DirFS("../.."), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.IsDir() && slices.Contains([]string{".git", "bin", "node_modules"}, entry.Name()) {
 			return fs.SkipDir
 		}
 		if strings.HasSuffix(path, "_test.go") || strings.HasSuffix(path, ".test.js") {
-			for _, match := range expectedFailurePattern.FindAllStringSubmatch(readFile(path), -1) {
-				tested[match[1]] = true
-			}
+			tests.WriteString(readFile(path))
 		}
 		return err
 	}))
-	if !maps.Equal(listed, tested) {
-		t.Errorf("README.md lists %v, but the expected failures are %v", slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(tested)))
+	listed := listBugs(knownIssuePattern, readFile("docs/known-issues.md"))
+	tested := listBugs(bugTestPattern, tests.String())
+	if !slices.Equal(listed, tested) {
+		t.Errorf("docs/known-issues.md lists %v, but the tests show %v", listed, tested)
 	}
+}
+
+// listBugs returns the distinct values of the first group of pattern in text, in order.
+func listBugs(pattern *regexp.Regexp, text string) []string {
+	var bugs []string
+	for _, match := range pattern.FindAllStringSubmatch(text, -1) {
+		bugs = append(bugs, match[1])
+	}
+	slices.Sort(bugs)
+	return slices.Compact(bugs)
 }
 
 func TestContinuousIntegrationRunsTheOptionalHistoryTests(t *testing.T) {

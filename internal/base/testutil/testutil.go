@@ -47,7 +47,7 @@ func WaitUntil(t testing.TB, timeout time.Duration, description string, conditio
 func ExpectBug(t testing.TB, id string, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Fatalf("%s no longer shows: assert the correct behaviour here, and remove it from the known issues in README.md", id)
+		t.Fatalf("%s no longer shows: assert the correct behaviour here, and remove it from docs/known-issues.md", id)
 	}
 	t.Logf("expected failure, %s: %v", id, violation)
 }
