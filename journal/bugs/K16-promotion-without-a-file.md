@@ -6,3 +6,5 @@
 as long as that broker is away, which may be for good. The replica is not ready meanwhile, `status` says to keep the silent broker's disk, and `broker remove` waits.
 
 **Test.** `TestReplicaIsNotPromotedWithoutAFileThatASilentBrokerMayHave` is expected to fail.
+
+**Since 0.6.0** the manual states this limit with the rebuilding of a disk. `TestReplicaVotesButRefusesStatementsWithoutAFileThatASilentBrokerMayHave` asserts its bound, in place of the expected failure.

@@ -51,3 +51,8 @@ Overrides that were made through the API are not in the table. A tester of the f
 With real processes, `TestDisksThatAnOverrideGaveUpAcknowledgeNoDeposit` has hosts with the new file, and the return to those disks. `TestDisksThatAnOverrideGaveUpServeNoCallerThatKnowsIt` has a client's file, a token and a running gateway.
 Both fail without the fix. `TestLaterClaimOfAGivenUpDiskGetsNoRequest`, `TestRequiredGenerationsHoldUntilTheirRelease` and `TestOverridesCountOnlyUnderTheRestoreOfTheBroker` cover the parts.
 `TestDisksThatAnOverrideGaveUpTakeNoDepositWithAnEarlierToken` is expected to fail.
+
+## Ended in 0.6.0
+
+The override no longer exists; see [One way to discard history](../decisions/one-way-to-discard-history.md). A recovery gives the cluster a new identity, and the restored brokers accept only tokens that the earlier disks refuse.
+`TestReturningMajorityAcknowledgesNoWriteOfARecoveredCaller` shows it. A caller that has never reached the restored ledger can still be served by those disks, which is [K70](K70-disk-from-before-a-restore.md).

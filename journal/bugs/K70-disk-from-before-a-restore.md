@@ -54,3 +54,8 @@ acts the same. Only a lease from outside the cluster could tell them apart, and 
 
 `TestDiskFromBeforeARestoreIsRefused` (real processes, two restores) and `TestBrokerAcceptsOnlyItsOwnRestoreAndEarlierGateways`. Both testers' scripts pass.
 `TestHostsThatMissedARestoreServeNoCallerThatKnowsIt` and `TestHostsOfTheReleaseThatMissedARestoreRefuseALaterToken` (real processes), `TestBrokerRefusesOnlyRestoresThatItHasMissed` and `TestRestoredClientTakesNoAnswerFromAnEarlierRelease` cover the callers.
+
+## Since 0.6.0
+
+Restored brokers refuse earlier tokens after all, and a token is the only thing that an admin caller presents; see [One way to discard history](../decisions/one-way-to-discard-history.md). The limit remains, and the manual states it
+under "Hosts that missed a restore". `TestOnlyHostsThatMissedARestoreAcceptAnEarlierToken` asserts its bound, in place of the expected failure.

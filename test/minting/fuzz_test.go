@@ -209,7 +209,7 @@ func (f *fuzzer) callMethodsAsGateway() {
 		query := wire.StatementQuery{Account: f.deriveAccountID("viewer"), DayCount: selectElement(f, -1, 0, 1, math.MaxInt32)}
 		testutil.RequireNoError(f.t, network.CallBroker(f.ctx, broker, wire.MethodReadStatement, query, new(json.RawMessage)))
 	}
-	for _, method := range []string{"SetMember", "RemoveMember", "Override", "Describe"} {
+	for _, method := range []string{"SetMember", "RemoveMember", "Describe"} {
 		err := network.CallBroker(f.ctx, broker, method, struct{}{}, new(json.RawMessage))
 		if _, isAnswer := errors.AsType[rpc.ServerError](err); err == nil || isAnswer {
 			f.t.Errorf("the broker answered a gateway's call of %s: %v", method, err)
