@@ -2,6 +2,7 @@ package report
 
 import (
 	"encoding/json"
+	"slices"
 	"strings"
 	"testing"
 
@@ -50,11 +51,33 @@ func TestPeakRatioNeedsASteadyRateBeforeAnEvent(t *testing.T) {
 		"no event":                  buildPacketReport(0, nil, 1, 1, 9, 9),
 		"event in the first second": buildPacketReport(0, []workload.Event{{At: 0.5}}, 1, 1, 9, 9),
 		"no packet before it":       buildPacketReport(0, []workload.Event{{At: 2}}, 0, 0, 9, 9),
-		"run shorter than the peak": buildPacketReport(0, []workload.Event{{At: 1}}, 1, 9),
+		"two seconds after it":      buildPacketReport(0, []workload.Event{{At: 1}}, 1, 9, 9),
 	} {
 		if ratio := r.Service.PeakPacketsRatio; ratio != nil {
 			t.Errorf("%s: peak_packets_ratio is %v, expected null", name, *ratio)
 		}
+	}
+}
+
+func TestPeakRatioLeavesOutTheStartOfALongRun(t *testing.T) {
+	for _, testCase := range []struct {
+		driver        string
+		eventSecond   int
+		expectedRatio float64
+		expectsNote   bool
+	}{
+		{"sim", 85, 4, false},
+		{"sim", 30, 2, true},
+		{"bench", 30, 2, false},
+	} {
+		packetCounts := append(slices.Repeat([]int64{10}, testCase.eventSecond), 40, 40, 40)
+		packetCounts[0] = 310
+		r := buildPacketReport(0, []workload.Event{{At: workload.Seconds(testCase.eventSecond)}}, packetCounts...)
+		r.Run.Driver = testCase.driver
+		var summary strings.Builder
+		r.WriteSummary(&summary)
+		testutil.RequireEqual(t, "peak_packets_ratio", *r.Service.PeakPacketsRatio, testCase.expectedRatio)
+		testutil.RequireEqual(t, "note on the baseline", strings.Contains(summary.String(), "too low"), testCase.expectsNote)
 	}
 }
 

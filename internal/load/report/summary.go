@@ -56,6 +56,10 @@ func (r *Report) WriteSummary(output io.Writer) {
 		formatValue("%.3f", r.Service.PacketsPerViewerSecond, 1), formatValue("%.2f", r.Service.GatewayImbalance, 1))
 	printRow("both directions", "%s packets per viewer-second; the busiest %d s had %s times the rate before the first event",
 		formatValue("%.3f", r.Service.TotalPacketsPerViewerSecond, 1), peakSecondCount, formatValue("%.2f", r.Service.PeakPacketsRatio, 1))
+	if r.hasUnsteadyBaseline() {
+		printRow("", "that ratio is too low, since sim starts with a burst: it needs a first event at %d s or later",
+			steadyStartSecond+baselineSecondCount)
+	}
 	printRow("frames by cause", "%s", formatFrameCauses(r.Service.FramesByCause))
 	printRow("generator", "CPU %s, memory %s, lag p99 %s",
 		formatSeconds(r.Generator.CPUSeconds), formatMemory(r.Generator.PeakRSSBytes), formatMillis(r.Generator.LagP99Millis))
