@@ -54,7 +54,7 @@ func Build(run Run, measurements *measure.Measurements) *Report {
 	r.Service.GatewayImbalance = computeImbalance(measurements.GatewayConnections)
 	r.Generator.CPUSeconds = divideCount(during, measure.GeneratorCPU, 1e6)
 	r.Generator.LagP99Millis = findQuantile(during.Histograms[measure.GeneratorLag], 0.99, time.Millisecond)
-	r.Generator.NetworkLagP95Millis = findQuantile(during.Histograms[measure.NetworkLag], 0.95, time.Millisecond)
+	r.Generator.NetworkLagP95Millis = findNetworkLag(seconds)
 	r.Generator.PeakRSSBytes = findPeak(seconds, measure.GeneratorRSSBytes)
 
 	r.LatencyMillis = map[measure.Distribution]Latency{}
@@ -136,6 +136,21 @@ func buildPlayback(steady, during, withDrain measure.Interval) Playback {
 		UploadersPerViewer:      divideCount(during, measure.UploaderSeconds, float64(during.Counters[measure.WatchingViewers])),
 		MeanPairLifetimeSeconds: divideCount(during, measure.UploaderSeconds, float64(during.Counters[measure.PairsFormed])),
 	}
+}
+
+// findNetworkLag returns the highest 95th percentile of any minute. The rate controller needs
+// minutes to recover from a shortage of CPU, so the rest of a long run must not hide one.
+func findNetworkLag(seconds []measure.Interval) (highest *float64) {
+	for minute := range slices.Chunk(seconds, 60) {
+		var lags measure.Histogram
+		for _, second := range minute {
+			lags.Merge(second.Histograms[measure.NetworkLag])
+		}
+		if lag := findQuantile(lags, 0.95, time.Millisecond); highest == nil || lag != nil && *lag > *highest {
+			highest = lag
+		}
+	}
+	return highest
 }
 
 // computePeerShareBound returns the upload capacity over the demand, up to 1.

@@ -10,14 +10,19 @@ import (
 	"github.com/novellastream/chunkpay/internal/load/workload"
 )
 
-// buildNetworkReport returns the report of a run of internet.json in which each second has counts and lag.
+// buildNetworkReport returns the report of a run of internet.json in which each second has counts. The
+// network has lag for 10 s, and none in the rest of the run.
 func buildNetworkReport(counts map[measure.Counter]int64, lag time.Duration) *Report {
-	const secondCount = steadyStartSecond + 2
+	const secondCount = 600
 	recorder := measure.NewRecorder(secondCount)
 	recorder.SetStart(start)
 	for second := range secondCount {
 		at := start.Add(time.Duration(second) * time.Second)
-		recorder.AddSample(at, measure.NetworkLag, lag)
+		if second >= 100 && second < 110 {
+			recorder.AddSample(at, measure.NetworkLag, lag)
+		} else {
+			recorder.AddSample(at, measure.NetworkLag, 0)
+		}
 		for counter, count := range counts {
 			recorder.AddCountAt(at, counter, count)
 		}

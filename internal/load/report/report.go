@@ -68,7 +68,8 @@ type Report struct {
 		CPUSeconds   *float64 `json:"cpu_s"`
 		LagP99Millis *float64 `json:"lag_p99_ms"`
 		PeakRSSBytes *int64   `json:"peak_rss_bytes"`
-		// NetworkLagP95Millis is the delay that the generator added to the simulated network's.
+		// NetworkLagP95Millis is the delay that the generator added to the simulated network's,
+		// in the worst minute.
 		NetworkLagP95Millis *float64 `json:"network_lag_p95_ms"`
 	} `json:"generator"`
 	LatencyMillis map[measure.Distribution]Latency `json:"latency_ms"`
