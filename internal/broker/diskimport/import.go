@@ -80,7 +80,8 @@ func (d *Disks) importShard(ctx context.Context, writer *archive.Writer, shard u
 	result.Time = snapshot.Time()
 	snapshot.Release()
 
-	surplusCount, err := writer.ImportShard(ctx, shard, source{selected, d.disks}, selected.recorder.Ledger.Lineage())
+	lineage := selected.recorder.Ledger.Lineage()
+	surplusCount, err := writer.ImportShard(ctx, shard, source{selected, d.disks}, lineage, !result.IsOfOtherRestore)
 	if err != nil {
 		return result, err
 	}

@@ -15,8 +15,11 @@ var ErrOtherHistory = errors.New("the disks and the archive have different histo
 	"To keep the archive's, restore without the disks. To keep that of the disks, import them into a new archive")
 
 // ImportShard archives one shard from source, whose state has lineage and does not change. If the archive already has
-// more entries, it returns their number. Calls for different shards may be concurrent, and [Writer.FinishImport] must follow.
-func (w *Writer) ImportShard(ctx context.Context, id uint16, source Source, lineage ledger.Lineage) (surplusCount uint64, err error) {
+// more entries, it returns their number. isOfCurrentRestore says that source has run under the restore that the
+// configuration names. Calls for different shards may be concurrent, and [Writer.FinishImport] must follow.
+func (w *Writer) ImportShard(
+	ctx context.Context, id uint16, source Source, lineage ledger.Lineage, isOfCurrentRestore bool,
+) (surplusCount uint64, err error) {
 	shard, position := w.shards[id], lineage.Position
 	end, generation := shard.findEnd()
 	if position.Generation < generation {
@@ -26,6 +29,9 @@ func (w *Writer) ImportShard(ctx context.Context, id uint16, source Source, line
 		shard.currentAsOf.Store(time.Now().UnixNano())
 		return end.EntryCount - position.EntryCount, w.checkArchived(ctx, shard, lineage)
 	}
+	// The snapshot of another restore discards archived entries for good, even if the import then refuses another shard.
+	// So only the current restore may replace them, and only by a higher generation, which no shard refuses for its length.
+	shard.requiresDescent = !isOfCurrentRestore || position.Generation == generation
 	// The shards stopped at different times, so an entry may depend on entries that another shard has lost.
 	if err := w.editManifest(func(content *manifest) { content.Incomplete = true }); err != nil {
 		return 0, err

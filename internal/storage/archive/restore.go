@@ -178,7 +178,8 @@ func (r *Restored) checkDamage(replayers []*replayer, isAccepted bool) error {
 	if losesEntries {
 		loss = "A restore could lose any write after " + r.Time.Format(time.RFC3339)
 	}
-	return fmt.Errorf("%w:\n%s\n%s. Use another copy of the archive, or repeat with --accept-data-loss", ErrDamaged, strings.Join(r.Damage, "\n"), loss)
+	const remedy = "Use another copy of the archive, import any surviving disks into a new one, or repeat with --accept-data-loss"
+	return fmt.Errorf("%w:\n%s\n%s. %s", ErrDamaged, strings.Join(r.Damage, "\n"), loss, remedy)
 }
 
 func findEarliestTime(shards []*ledger.Shard) (earliest time.Time) {

@@ -108,7 +108,7 @@ func (o *stateOutline) contradictsSegments(archived *stateOutline) bool {
 
 // checkSnapshot returns an error unless shard may continue from snapshot. archived is the result of replayOutline.
 func (w *Writer) checkSnapshot(shard *shardArchive, archived, snapshot *stateOutline) error {
-	if snapshot.isRestoredAfter(archived) {
+	if snapshot.isRestoredAfter(archived) && !shard.requiresDescent {
 		return nil
 	}
 	// Damage can end the replay before the archive's end.

@@ -49,6 +49,8 @@ type shardArchive struct {
 	currentAsOf atomic.Int64
 	// refusal is set from a refused snapshot until the next successful fetch. It can be read while the disk hangs.
 	refusal atomic.Pointer[refusal]
+	// requiresDescent is set by an import that must keep every archived entry, even if a restore has discarded it.
+	requiresDescent bool
 	// historyTimeline is the number of the last timeline for whose start the history files have been fetched.
 	historyTimeline atomic.Uint64
 	// spillMutex is held by writeSpill.
