@@ -141,6 +141,10 @@ func TestRestoreKeepsWhatAChargebackTookFromTheOtherClass(t *testing.T) {
 		"partly repaid debt":           {allowance, []billingStep{chargeback, {"earn", cash, 10}}, protocol.Balance{Debt: 50, Earned: 10}},
 		"earnings and an open chain":   {allowance, []billingStep{{"earn", cash, 900}, {"open", 0, 10}, chargeback}, protocol.Balance{Cash: 820, Earned: 900}},
 		"chargeback of the same class": {cash, []billingStep{{"deposit", allowance, 50}, {"deposit", cash, 100}, chargeback}, protocol.Balance{Allowance: 50, Cash: 40}},
+		"chargeback of the top-up that has paid": {
+			cash, []billingStep{chargeback, {"deposit", allowance, 100}, {"chargeback", allowance, 3}, {"earn", cash, 70}},
+			protocol.Balance{Cash: 10, Earned: 70},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			a := newRestoredAccount(t)
@@ -156,6 +160,57 @@ func TestRestoreKeepsWhatAChargebackTookFromTheOtherClass(t *testing.T) {
 			// The restore also loses the payment of any earnings from shard 1.
 			unpaidEarnings := a.shards[0].counterparts[1].flows.Redeemed
 			expectEqual(t, "write-off", a.restoreAndSettle(), unpaidEarnings-60)
+			expectEqual(t, "balance", a.getBalance(a.account), test.expected)
+			a.probeDeposits()
+			a.chargeBackAllDeposits()
+		})
+	}
+}
+
+func TestRestoreKeepsWhatChargebacksOfBothClassesTook(t *testing.T) {
+	const allowance, cash = payword.Allowance, payword.Cash
+	for name, test := range map[string]struct {
+		runCommands func(a *restoredAccount)
+		lostValue   int64
+		expected    protocol.Balance
+	}{
+		"two chargebacks wait for one chain": {func(a *restoredAccount) {
+			a.sendCommand(billingStep{"deposit", allowance, 60})
+			a.sendCommand(billingStep{"earn", cash, 900})
+			a.openOnShard(1, 30)
+			cashIndex := int64(len(a.steps))
+			a.sendCommand(billingStep{"deposit", cash, 60})
+			a.sendCommand(billingStep{"chargeback", allowance, 0})
+			a.sendCommand(billingStep{"chargeback", cash, cashIndex})
+			a.settleAcrossShards(0, 2)
+		}, 60, protocol.Balance{Cash: 840, Earned: 900}},
+		"chains of both classes are lost": {func(a *restoredAccount) {
+			a.sendCommand(billingStep{"deposit", allowance, 60})
+			a.openOnShard(1, 30)
+			a.settleAcrossShards(0, 2)
+			a.sendCommand(billingStep{"earn", cash, 900})
+			a.openOnShard(1, 10)
+			a.settleAcrossShards(0, 2)
+			a.sendCommand(billingStep{"chargeback", allowance, 0})
+		}, 80, protocol.Balance{Cash: 820, Earned: 900}},
+		"allowance becomes no cash": {func(a *restoredAccount) {
+			a.sendCommand(billingStep{"deposit", cash, 60})
+			a.openOnShard(0, 30)
+			allowanceIndex := int64(len(a.steps))
+			a.sendCommand(billingStep{"deposit", allowance, 60})
+			a.openOnShard(1, 30)
+			a.sendCommand(billingStep{"chargeback", cash, 0})
+			a.sendCommand(billingStep{"adjust", allowance, 60})
+			a.sendCommand(billingStep{"chargeback", allowance, allowanceIndex})
+			a.settleAcrossShards(1, 2)
+			a.settleAcrossShards(0, 0)
+		}, 60, protocol.Balance{}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := newRestoredAccount(t)
+			test.runCommands(a)
+			unpaidEarnings := a.shards[0].counterparts[1].flows.Redeemed
+			expectEqual(t, "write-off", a.restoreAndSettle(), unpaidEarnings-test.lostValue)
 			expectEqual(t, "balance", a.getBalance(a.account), test.expected)
 			a.probeDeposits()
 			a.chargeBackAllDeposits()

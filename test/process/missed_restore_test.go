@@ -88,6 +88,18 @@ func TestHostsThatMissedARestoreServeNoCallerThatKnowsIt(t *testing.T) {
 	})
 }
 
+func TestHostsOfTheReleaseThatMissedARestoreRefuseALaterToken(t *testing.T) {
+	t.Parallel()
+	h, _ := startOneShardOfTheRelease(t)
+	h.createAccount(payword.Cash, 1000)
+	laterToken := testutil.Must(h.runCommandIn(h.restoreElsewhere(), "admin-token billing --roles billing"))
+	for index := range h.Config.Brokers {
+		status := h.postDepositTo(index, laterToken, "alice")
+		testutil.RequireEqual(t, "status of a token from after the restore", status, http.StatusServiceUnavailable)
+	}
+	testutil.RequireEqual(t, "cash", h.readCash("alice"), 0)
+}
+
 // Hosts that have missed a restore cannot tell it from a partition, so they serve a caller that has missed it too. The
 // bound is that such a write never reaches the restored ledger, and that the caller's first request there tells it so.
 func TestOnlyHostsThatMissedARestoreAcceptAnEarlierToken(t *testing.T) {

@@ -66,6 +66,13 @@ func TestClusterThatTheReleaseRestoredAndOverrodeIsUpgraded(t *testing.T) {
 	}
 	h.requireBalancedAudit()
 
+	// A disk that the override gave up has an earlier epoch, so its broker rebuilds the replicas.
+	testutil.RequireNoError(t, errors.Join(h.Kill(second), h.WipeDisk(second)))
+	copyPaths(t, h.Config.Directory, os.DirFS(givenUp), "data/broker-2")
+	testutil.RequireNoError(t, errors.Join(h.Restart(second), h.WaitUntilReady(h.ctx, h.ListNodes()...)))
+	requirePayment()
+	h.requireBalancedAudit()
+
 	subject := h.createAccount(payword.Cash, 777)
 	h.applyToBrokers(h.Terminate)
 	listDisks := h.moveDisks()

@@ -162,18 +162,21 @@ func TestRestoreClosesAChainWhoseSealOnlyThePayerHas(t *testing.T) {
 
 func TestRestoreRepeatsSettlementThatThePayerLacks(t *testing.T) {
 	for name, test := range map[string]struct {
+		version        uint16
 		isAcknowledged bool
 		// elapsed is the serving time of the payee's shard after the final redemption.
 		elapsed                        time.Duration
 		expectedPaid, expectedWriteOff int64
 	}{
-		"index in the outbox": {false, 2 * protocol.ClosedIndexRetention, 700, 0},
-		"retained index":      {true, protocol.ClosedIndexRetention, 700, 0},
-		"forgotten index":     {true, 2 * protocol.ClosedIndexRetention, 0, 700},
+		"index in the outbox":              {op.LatestVersion, false, 2 * protocol.ClosedIndexRetention, 700, 0},
+		"retained index":                   {op.LatestVersion, true, protocol.ClosedIndexRetention, 700, 0},
+		"forgotten index":                  {op.LatestVersion, true, 2 * protocol.ClosedIndexRetention, 0, 700},
+		"index in the outbox of version 4": {op.Version4, false, 0, 700, 0},
+		"version 4 retains no index":       {op.Version4, true, 0, 0, 700},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, directory := newFundedCluster(t)
-			c.upgradeToLatest()
+			c.upgradeToVersion(test.version)
 			terms, _ := c.openChain(testPayer, testPayee)
 			c.backUp(directory)
 			c.redeemChain(terms, 7, true)

@@ -13,6 +13,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/internal/storage/history"
 )
 
 func (c *testCluster) upgradeToLatest() { c.upgradeToVersion(op.LatestVersion) }
@@ -159,6 +160,49 @@ func TestOutagesAndClockStepsAreNoRollbackWithoutWriters(t *testing.T) {
 			c.dropRecords()
 		}
 		testutil.Must(c.tryFetch(directory))
+	}
+}
+
+// Without writers, a rollback can leave no evidence, and the backup must then warn. At op.Version4, a pause is evidence.
+func TestRollbackWithoutWritersIsRefusedOrWarnedOf(t *testing.T) {
+	for seed := range 3 * *rollbackSeedCount {
+		c, directory := newTestCluster(t, seed), t.TempDir()
+		runWithClockSteps := func() {
+			for range 1 + c.random.IntN(3) {
+				c.now = c.now.Add(clockSteps[c.random.IntN(len(clockSteps))])
+				c.runSteps(20)
+				c.tickShards()
+			}
+		}
+		version := []uint16{op.Version2, op.Version4, op.Version4}[seed%3]
+		c.upgradeToVersion(version)
+		runWithClockSteps()
+		rollBack, copiedAt := c.captureDisks(), c.now
+		runWithClockSteps()
+		if c.random.IntN(2) == 0 {
+			c.dropRecords()
+		}
+		c.backUp(directory)
+		pause := []time.Duration{time.Second, 5 * time.Second, time.Minute, -time.Minute}[c.random.IntN(4)]
+		c.now = copiedAt.Add(pause + time.Millisecond)
+		rollBack()
+		c.runSteps(300)
+		if c.random.IntN(2) == 0 {
+			c.upgradeToLatest()
+		}
+		log, err := c.tryFetch(directory)
+		mayLackEvidence := version < op.Version4 || pause.Abs() <= history.MaxTimeStep
+		hasWarned := err == nil && strings.Count(log, "cannot be ruled out") == testShardCount
+		if !errors.Is(err, ErrRolledBack) && (!mayLackEvidence || !hasWarned) {
+			t.Errorf("seed %d: at version %d, after a pause of %v, Fetch returned %v and logged %q", seed, version, pause, err, log)
+		}
+	}
+}
+
+// tickShards gives every shard an entry at the current time.
+func (c *testCluster) tickShards() {
+	for shard := range uint16(testShardCount) {
+		c.applyBatch(shard, func(b *ledger.Batch) { b.Append(&op.Tick{Elapsed: time.Millisecond}) })
 	}
 }
 
