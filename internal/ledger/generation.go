@@ -8,9 +8,9 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// An override cannot know the generation of an earlier one whose disks are all lost. It may repeat that
-// number, or stay below it. From op.Version4 on, it therefore numbers its chains from the time of its entry. The chains
-// of the earlier override then have lower numbers, unless a clock was set back or they outnumber chainNumbersPerSecond.
+// Disks that serve after a rollback would issue the chain numbers of the lost history again, and so would an override
+// in the logs of release 0.5.0. From op.Version4 on, both therefore number their chains from the time of an entry. The
+// lost chains then have lower numbers, unless a clock was set back or they outnumber chainNumbersPerSecond.
 // See journal/bugs/K8-two-overrides-one-generation.md.
 const (
 	// chainNumberOriginSeconds is 2026-01-01, in Unix time.

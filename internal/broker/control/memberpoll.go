@@ -93,7 +93,7 @@ func (c *Service) pollMembers(ctx context.Context) {
 		}
 	}
 	c.otherHasGateway.Store(otherHasGateway)
-	// After an override, this broker is a shard's only voter, and no other may exist to confirm its clock.
+	// An override by release 0.5.0 can have left this broker as a shard's only voter, with no other to confirm its clock.
 	memberCount := max(len(status.Members), len(c.listMembers()))
 	if !c.Clock.HasMemberMajority() && c.isOnlyVoter(&status) {
 		minClockCount, memberCount = 1, 1

@@ -44,7 +44,7 @@ type CheckpointStore struct {
 	resetCount int
 }
 
-// reset discards all checkpoints. After an override, another entry can have the index of one.
+// reset discards all checkpoints. After an override by release 0.5.0, another entry can have the index of one.
 func (s *CheckpointStore) reset() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

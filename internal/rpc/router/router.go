@@ -42,7 +42,7 @@ type Options struct {
 	// goroutines, possibly concurrently, and never from inside Submit or Flush.
 	// It must not block, and the replies are valid only until it returns.
 	Deliver func(replies []Reply)
-	// OnMetadata, if set, receives each newer revision of the metadata, in order, and a lower one after an abandoned restore.
+	// OnMetadata, if set, receives each newer revision of the metadata, in order. See findCurrentLocked for the one exception.
 	OnMetadata func(*wire.Metadata)
 	// HelloFlags are sent in the hello of each connection, such as wire.HelloPrivileged.
 	HelloFlags byte

@@ -133,7 +133,7 @@ func (s *shardArchive) fetchRecentNotes(ctx context.Context, source Source, end 
 		if err == nil && len(records) > 0 {
 			err = s.recentNotes.Write(segment, records, nil)
 		}
-		// After an override, the shard may end before current.
+		// If its disks were replaced since the entries were read, the shard may end before current.
 		if err != nil || segment.End.EntryCount <= s.notesEnd.EntryCount {
 			return err
 		}

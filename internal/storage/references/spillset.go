@@ -216,7 +216,7 @@ func (s *SpillSet) UpdateIndex(limit int) (backlog int, err error) {
 }
 
 // DiscardLostSpills rebuilds the index if it has more spills than the shard, whose
-// replica must be current. That happens only after an override.
+// replica must be current. That happens only on a disk that an override by release 0.5.0 has given up.
 func (s *SpillSet) DiscardLostSpills() error {
 	s.indexMutex.Lock()
 	defer s.indexMutex.Unlock()
