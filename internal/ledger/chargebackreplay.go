@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"math"
-	"slices"
 
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -35,18 +34,6 @@ func (s *Shard) replayChargeback(record *depositRecord, reference Reference) {
 	}
 	s.appendStep(t, step)
 	s.advanceTimeline(row, t, step.lotNumber)
-}
-
-// chargeReleasedEscrow gives the lot with lotNumber what deductCorrections has released of the corrections that were pending at the upgrade.
-func (s *Shard) chargeReleasedEscrow(t *timeline, lotNumber uint32) {
-	for index := range slices.Backward(t.steps) {
-		if step := &t.steps[index]; step.precedesVersion4 && step.kind == stepAdjustment {
-			if released := step.amount - step.taken - s.lots.readRow(step.lotNumber-1).value.remaining; released > 0 {
-				step.amount -= released
-				t.steps = slices.Insert(t.steps, index+1, timelineStep{kind: stepCharge, class: step.class, lotNumber: lotNumber, amount: released})
-			}
-		}
-	}
 }
 
 // omitDeposit removes the deposit of the chargeback step, and returns what that takes.

@@ -155,6 +155,7 @@ func (s *simulation) stepAdjust() {
 	adjust := &op.Adjust{Account: s.drawDevice().account, Reference: s.makeReference(), Amount: -s.drawAmount(), Class: Classes[s.random.IntN(3)]}
 	if s.random.IntN(3) > 0 {
 		s.sendReclaim(adjust)
+		s.recordCashAdjustment(adjust, 0)
 		return
 	}
 	adjust.Amount = 1 + s.drawAmount()/10
@@ -162,6 +163,7 @@ func (s *simulation) stepAdjust() {
 	if model.addCredit(adjust.Class, amount); adjust.Class != payword.Promo {
 		model.adjustedUp += amount
 	}
+	s.recordCashAdjustment(adjust, amount)
 }
 
 func (s *simulation) stepLowerAllowance() {

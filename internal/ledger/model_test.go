@@ -33,6 +33,8 @@ type modelAccount struct {
 	// These are sums over cash and allowance.
 	invoiced, disputable, adjustedUp int64
 	isFrozen                         bool
+	// cashAdjustedUp is the cash in adjustedUp, and correctableCash the part that a correction can have taken.
+	cashAdjustedUp, correctableCash int64
 	// name is that in the export of bill credits.
 	name             string
 	qualityExpiresAt int64
@@ -234,6 +236,7 @@ func runModel(t *testing.T, seed uint64) {
 		expectEqual(t, "account "+id.String(), actual, expected.modelBalance)
 		expectEqual(t, "escrow after all seals", balance.Escrow, 0)
 	}
+	s.stateTrueTotals()
 	result := s.expectBalanced()
 	expectEqual(t, "liability", result.Totals.Liability(), result.Available)
 	expectEqual(t, "open chain count", result.OpenChainCount, 0)

@@ -60,6 +60,10 @@ const (
 	stepCharge
 	// stepOverdue makes later use spare the gifts that expire up to the Unix time level.
 	stepOverdue
+	// stepWithhold takes up to amount of the deposits for a later stepReleasedCharge with the same lot. That is a
+	// stepCharge whose amount includes what was withheld. Both exist from op.Version5.
+	stepWithhold
+	stepReleasedCharge
 )
 
 // timelineStep is an operation, with the payments since the previous one.
@@ -90,6 +94,8 @@ type timelineStep struct {
 	// taken is what the ledger has collected for this step.
 	taken   int64
 	deposit unrecordedDeposit
+	// withheld is the part of a stepReleasedCharge that steps have taken which are no longer in the timeline.
+	withheld int64
 }
 
 // tokenPositions sums tokens of allowance by the number of billingRecords that have followed their use.
@@ -174,7 +180,7 @@ func (s *Shard) ensureTimeline(accountIndex uint32) (*accountRow, *timeline) {
 func (s *Shard) appendStep(t *timeline, step timelineStep) {
 	step.segment, step.day = *t.getLastSegment(), s.computeDay()
 	t.steps = append(t.steps[:len(t.steps)-1], step, timelineStep{})
-	t.hasCharge = t.hasCharge || step.kind == stepChargeback || step.kind == stepCharge
+	t.hasCharge = t.hasCharge || step.isCharge()
 }
 
 // recordOpenedChain adds a chain of an account that has flagHasTimeline.
@@ -249,7 +255,8 @@ func (s *Shard) advanceTimeline(row *accountRow, t *timeline, newLotNumber uint3
 		s.collectSteps(row, t, newLotNumber)
 	}
 	if excess := s.countExcessSteps(row, t); excess > 0 {
-		if s.detachFirstSteps(t, excess); needsCollection {
+		s.detachFirstSteps(t, t.includeReleasedCharges(excess))
+		if needsCollection {
 			s.collectSteps(row, t, 0)
 		}
 	}
@@ -296,6 +303,7 @@ func (s *Shard) removeFinalSteps(row *accountRow, t *timeline) {
 		}
 	}
 	replay.storeHistories()
+	replay.storeWithheld(t.steps[count:])
 	if t.base, t.steps = replay.account, slices.Delete(t.steps, 0, count); count > maxTimelineLength {
 		t.steps = slices.Clone(t.steps)
 	}

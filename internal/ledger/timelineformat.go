@@ -72,6 +72,9 @@ func (s *timelineStep) transcode(c *codec.Codec) {
 		c.Varint(&s.limit)
 	}
 	transcodeNumbers(c, &s.amount, &s.level, &s.found, &s.taken, &s.deposit.amount, &s.deposit.unusedLimit, &s.deposit.unusedMargin, &s.deposit.mayBeCorrected, &s.deposit.shortfall)
+	if s.kind == stepReleasedCharge {
+		c.Varint(&s.withheld)
+	}
 }
 
 // checkTimelineStructure verifies that exactly the accounts with flagHasTimeline have one, and its references to lots.

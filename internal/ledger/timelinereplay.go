@@ -110,6 +110,8 @@ type timelineReplay struct {
 	canAbsorb bool
 	// openTokens has the open chains of allowance so far, if they count as redeemed.
 	openTokens tokenPositions
+	// withheld has what each stepWithhold so far has taken, by the number of its lot.
+	withheld map[uint32]int64
 	// outcomes is indexed like the steps.
 	outcomes []stepOutcome
 }
@@ -161,7 +163,9 @@ func (s *timelineStep) isCorrection() bool {
 
 func (s *timelineStep) isLevel() bool { return s.kind == stepTopUp || s.kind == stepLowering }
 
-func (s *timelineStep) isCharge() bool { return s.kind == stepChargeback || s.kind == stepCharge }
+func (s *timelineStep) isCharge() bool {
+	return s.kind == stepChargeback || s.kind == stepCharge || s.kind == stepReleasedCharge
+}
 
 func (r *timelineReplay) applyStep(step *timelineStep) stepOutcome {
 	account := &r.account
@@ -198,6 +202,12 @@ func (r *timelineReplay) applyStep(step *timelineStep) stepOutcome {
 	case stepCharge:
 		outcome.taken = step.amount
 		account.takeCredit(step.class, step.amount)
+	case stepWithhold:
+		outcome.taken = r.withholdRefund(step)
+		change = -outcome.taken
+	case stepReleasedCharge:
+		outcome.taken = step.amount
+		account.takeCredit(step.class, step.amount-step.withheld-r.withheld[step.lotNumber])
 	case stepChargeback:
 		history := r.ensureHistory(step.class)
 		history.recordUse(*deposits, step.day)

@@ -302,3 +302,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K293: a purchase discarded a limit that the page had set in dash.js during the lock](K293-dash-limit-of-the-page.md)
 - [K294: in dash.js, a preloaded period keeps its track when the entitlement begins or ends](K294-dash-preloaded-period-keeps-its-track.md)
 - [K295: a reader called a file damaged that the retention had deleted while it ran](K295-retention-looks-like-damage.md)
+- [K296: A chargeback was replayed before a correction that had already been collected](K296-charge-precedes-a-collected-correction.md)

@@ -25,9 +25,9 @@ The difference becomes a plain charge in the account's timeline, a kind of step 
 
 The model test states random totals among all other operations, and requires that the amount plus the pending part equals the total.
 
-At b0eba362, 999 of 1,000 seeds passed. Seed 883 fails on an account that has no stated total, in the replay of version 4, and the new step only changed which histories the seeds draw. The 4,000 seeds of 0.5.0 pass.
-In that history, a correction of cash followed a pending chargeback of allowance from version 3, and took 3,420 more than the replay later gave it. The final balance equals the replay's,
-but a later chargeback takes 3,420 less and reports that as a shortfall, although nothing is missing. This is not fixed.
+At b0eba362, 999 of 1,000 seeds passed. Seed 883 found [K296](../bugs/K296-charge-precedes-a-collected-correction.md), which release 0.5.0 has too: a chargeback
+was replayed before a correction that had already been collected. One chargeback then took 3,420 that belonged to another, which reported them as a shortfall,
+so a true total would have taken them twice. Ledger version 5 removes the cause. The model test now also states true totals, and requires that they take no cash twice.
 
 ## Long numbers
 
