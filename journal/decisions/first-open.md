@@ -1,5 +1,7 @@
 # A joiner's first commitment
 
+The login left the upgrade request with [K33](../bugs/K33-token-in-the-subprotocol.md), and the search became part of [a join that can be repeated](repeatable-join.md).
+
 ## Problem
 
 With a 40 ms round trip, c3204ff gave a joiner its first commitment after 324 ms at the median. TCP, TLS, the upgrade, the login, the session,

@@ -1,5 +1,7 @@
 # Memory per viewer
 
+Its choice of a TLS layer is replaced by [a record layer of our own](gateway-record-layer.md).
+
 Option 2 has since replaced option 3: see [gateway-record-layer.md](gateway-record-layer.md).
 
 ## Problem

@@ -1,5 +1,7 @@
 # A join that can be repeated
 
+The release of recovered chains by a gateway is replaced by [absolute indexes](absolute-indexes.md): the viewer that gets them releases them.
+
 ## Problem
 
 In 0.3.0 a joiner sent `FindPeers` and `OpenForPeers`, and the gateway chose the payees. Both replies shared a frame. If that frame was lost, only that

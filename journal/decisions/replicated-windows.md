@@ -1,5 +1,7 @@
 # Windows, clocks and budgets
 
+How a leader learns the windows is replaced by [settings in every shard](settings-in-every-shard.md).
+
 Three faults let one broker's file, one broker's clock or one viewer decide something for the whole ledger.
 
 ## Windows
