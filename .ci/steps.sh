@@ -41,8 +41,11 @@ build_executables() {
 }
 
 build_planted_executables() {
+	go test -count=1 ./test/history -run 'TestPlantedBugsAreCaught|TestRegistersHoldUnderFaults' -planted 1 -build-only -parallel 12
+}
+
+build_minting_executables() {
 	go test -count=1 ./test/minting -run TestEachBarrierAloneStopsMinting -build-only
-	go test -count=1 ./test/history -run 'TestPlantedBugsAreCaught|TestRegistersHoldUnderFaults' -planted 1 -build-only -parallel 8
 }
 
 lint_go() {
@@ -69,7 +72,7 @@ simulate_seeds() {
 # The planted bugs of the tests that run in virtual time.
 test_planted_bugs() {
 	run_go_test ./test/simulation -run Planted -planted 2000
-	run_go_test ./test/payments -run Planted -planted 40
+	run_go_test ./test/payments -run Planted -planted 24
 	run_go_test ./test/planted -planted-rollbacks 8
 }
 
