@@ -80,3 +80,15 @@ func (s *Shard) sumPendingRaises(t *timeline, lotNumber uint32) (sum int64) {
 	}
 	return sum
 }
+
+// updatePendingChargebacks runs at the upgrade. Version 4 left a pending amount as it was before the removal of
+// final steps, which can be more than the chargeback may still take.
+func (s *Shard) updatePendingChargebacks() {
+	for _, key := range s.listTimelineKeys() {
+		if s.timelines[key].hasCharge {
+			accountIndex, _ := s.accounts.findRow(&key)
+			row, t := s.ensureTimeline(accountIndex)
+			s.advanceTimeline(row, t, 0)
+		}
+	}
+}

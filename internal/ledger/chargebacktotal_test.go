@@ -130,3 +130,22 @@ func TestStatedTotalCountsAChargebackOfVersion3(t *testing.T) {
 	a.expectReclaim(&op.RaiseChargeback{Account: a.account, Reference: a.references[0], Total: 100}, 100, op.Reclaim{})
 	expectEqual(t, "balance", a.getBalance(a.account), protocol.Balance{})
 }
+
+// While a top-up is in the timeline, the bound of its chargeback includes the open chains. The settlement of the
+// first chain removes it from there, and the bound that no longer holds must not count towards the total.
+func TestStatedTotalCountsNoOutdatedPendingAmount(t *testing.T) {
+	for _, version := range []uint16{op.Version4, op.Version5} {
+		a := newOracleAccount(newVersion3Fixture(t), 0)
+		a.applyBatch(0, func(b *Batch) { b.Append(&op.Upgrade{Version: version}) })
+		a.depositDisputable(payword.Allowance, 100)
+		first := a.escrowAmount(10, 1)
+		a.lowerAllowance(100) // This takes nothing, and starts the timeline.
+		cash, topUp := a.depositDisputable(payword.Cash, 30), a.depositDisputable(payword.Allowance, 50)
+		a.escrowAmount(20, 1)
+		a.applyOperation(cash)
+		a.expectReclaim(topUp, 0, op.Reclaim{Pending: 30})
+		a.redeemChain(first, 0, true)
+		a.upgradeShards()
+		a.expectReclaim(buildRaise(topUp, 50), 50, op.Reclaim{})
+	}
+}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 )
 
@@ -260,7 +261,12 @@ func (s *Shard) advanceTimeline(row *accountRow, t *timeline, newLotNumber uint3
 			s.collectSteps(row, t, 0)
 		}
 	}
+	stepCount := len(t.steps)
 	s.removeFinalSteps(row, t)
+	if s.version >= op.Version5 && t.hasCharge && len(t.steps) > 1 && len(t.steps) < stepCount {
+		// Fewer steps can narrow the range of a chargeback, whose pending amount counts towards a stated total.
+		s.collectSteps(row, t, 0)
+	}
 	if len(t.steps) == 1 && (!t.hasCharge || row.value.escrow == 0) && t.base.sumOverdueGifts() == 0 {
 		s.endTimeline(row, t)
 	}

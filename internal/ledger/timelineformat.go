@@ -11,9 +11,13 @@ import (
 	"github.com/novellastream/chunkpay/payword"
 )
 
+func (s *state) listTimelineKeys() [][16]byte {
+	return slices.SortedFunc(maps.Keys(s.timelines), func(a, b [16]byte) int { return bytes.Compare(a[:], b[:]) })
+}
+
 // transcodeTimelines encodes the timelines in the order of their accounts' IDs.
 func (s *state) transcodeTimelines(c *codec.Codec) {
-	keys := slices.SortedFunc(maps.Keys(s.timelines), func(a, b [16]byte) int { return bytes.Compare(a[:], b[:]) })
+	keys := s.listTimelineKeys()
 	if c.Decoding() {
 		s.timelines = map[[16]byte]*timeline{}
 	}

@@ -36,6 +36,7 @@ func (s *Shard) upgrade(upgrade *op.Upgrade, result *Result) protocol.Code {
 	}
 	if s.version < op.Version5 && upgrade.Version >= op.Version5 {
 		s.startSessionTimeLimits()
+		s.updatePendingChargebacks()
 	}
 	s.version = upgrade.Version
 	return protocol.CodeOK

@@ -29,6 +29,10 @@ At b0eba362, 999 of 1,000 seeds passed. Seed 883 found [K296](../bugs/K296-charg
 was replayed before a correction that had already been collected. One chargeback then took 3,420 that belonged to another, which reported them as a shortfall,
 so a true total would have taken them twice. Ledger version 5 removes the cause. The model test now also states true totals, and requires that they take no cash twice.
 
+Seeds 1803, 1912 and 1921 then showed a stated total that took too little. The ledger computed a pending amount before it removed the final steps of the
+timeline, after which the range can be narrower. The total counted the outdated amount, so the reply could be below the total with nothing pending, and only a repeat
+took the rest. Version 5 computes the amount again after such a removal, and once at the upgrade. `TestStatedTotalCountsNoOutdatedPendingAmount` has the reduced history.
+
 ## Long numbers
 
 The broker claimed the rounded forms of each long number, which refused one in ten consecutive numbers of an account. That is deleted. The importer now refuses an integer
