@@ -83,6 +83,24 @@ func TestNameFromTheFutureStaysRefusedAndBlocksNoOther(t *testing.T) {
 	expectEqual(t, "code of a current name", f.buildFirstOpen(f.nameSession())(), protocol.CodeOK)
 }
 
+// To remember every name from the future would take unbounded memory, and to refuse every earlier time would block
+// all viewers. docs/promises.md states this bound.
+func TestForgottenNameFromTheFutureOpensItsChainsAtMostOnce(t *testing.T) {
+	f := newSessionFixture(t)
+	applyEarly := f.buildFirstOpen(payword.NewClientSessionAt(f.now.Add(time.Hour)))
+	expectEqual(t, "code of an early name", applyEarly(), protocol.CodeUnknownSession)
+	f.now = f.now.Add(time.Hour)
+	f.rotateEndedSessions()
+	expectEqual(t, "code of a copy within the retention", applyEarly(), protocol.CodeUnknownSession)
+	f.rotateEndedSessions()
+	expectEqual(t, "code of a copy after the retention", applyEarly(), protocol.CodeOK)
+	f.applyBatch(0, func(b *Batch) { b.Append(&op.StartGeneration{Generation: 1}) })
+	for range 3 {
+		f.rotateEndedSessions()
+		expectEqual(t, "code of a further copy", applyEarly(), protocol.CodeUnknownSession)
+	}
+}
+
 func TestNameThatVersion4HasForgottenIsRefusedAfterTheUpgrade(t *testing.T) {
 	f := newFixture(t, 2)
 	f.applyBatch(0, func(b *Batch) { b.Append(&op.Upgrade{Version: op.Version4}) })
