@@ -33,6 +33,8 @@ const EXPECTED_CODES = {
     "URLLoader for segments": STOPPED,
     "URLLoader for low-latency segments": STOPPED,
     "URLLoader for the MPD": STOPPED,
+    // The CDN could choose any ranges of the signed file, from which it could compose any video.
+    "URLLoader for indexes": STOPPED,
     HTTPLoader: STOPPED,
     "HTTPLoader that delegates": VERIFIED,
     // dash.js keeps the first extension of a name.
@@ -71,6 +73,9 @@ const EXPECTED_CODES = {
 const SIGNING_PATTERN =
   /^(xhrSetup|fetchSetup|middleware|HTTPLoader that delegates|a request (interceptor|filter|hook))$/;
 
+/** dash.js uses FetchLoader only for low latency, and an index only for SegmentBase. */
+const TITLES_BY_EXTENSION = { FetchLoader: "low-latency", "URLLoader for indexes": "indexed" };
+
 const concurrency = Math.max(4, availableParallelism() >> 2);
 
 describe("a page that extends its player", { skip: findSkipReason("chrome"), concurrency }, () => {
@@ -79,6 +84,7 @@ describe("a page that extends its player", { skip: findSkipReason("chrome"), con
   before(async () => {
     [site, browser] = await Promise.all([Site.start(), launchBrowser("chrome")]);
     await publishTitle(site.cluster, "short", { form: "short" });
+    await publishTitle(site.cluster, "indexed", { form: "indexed" });
     const lowerLatency = (text) => text.replaceAll("<SegmentTemplate ", '$&availabilityTimeComplete="false" ');
     await publishTitle(site.cluster, "low-latency", { form: "short", edits: { "main.mpd": lowerLatency } });
   });
@@ -115,8 +121,7 @@ describe("a page that extends its player", { skip: findSkipReason("chrome"), con
       for (const isExtendedFirst of [true, false]) {
         test(`${player} with ${extension}, ${isExtendedFirst ? "before" : "after"} attaching`, async (t) => {
           const expectedCode = isExtendedFirst ? codeBefore : codeAfter;
-          // dash.js uses this loader only for low latency.
-          const title = extension === "FetchLoader" ? "low-latency" : "short";
+          const title = TITLES_BY_EXTENSION[extension] ?? "short";
           const { cdn } = await expectRefusal(t, { title, player, extension, isExtendedFirst }, expectedCode);
           if (SIGNING_PATTERN.test(extension)) assert.ok(cdn.requests.some(({ url }) => url.endsWith("?token=1")));
         });

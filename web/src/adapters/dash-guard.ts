@@ -3,15 +3,42 @@
 import type { MediaPlayerClass } from "dashjs";
 import type { Verifier } from "../player.js";
 
+export interface FragmentRequest {
+  url: string;
+  type: string;
+  mediaType?: string;
+  /** It is NaN except for a media segment. */
+  startTime: number;
+  /** It has `segments` only if they come from an index. */
+  representation?: { segments?: unknown } | null;
+}
+
 interface FragmentEvent {
-  request: { url: string; mediaType?: string };
+  request: FragmentRequest;
   response: unknown;
 }
 
 /** Text has no identity, so the request of dash.js stands for an MPD that chunkpay has delivered. */
-export const deliveredRequests = new WeakSet();
+const deliveredRequests = new WeakSet();
+/**
+ * A forged index could compose any video from ranges of the signed file, and no event carries an index. So this holds
+ * the Representations whose index chunkpay has delivered.
+ */
+const indexedRepresentations = new WeakSet();
 
-/** Unloads the source of `player` at a segment or an MPD that chunkpay has not verified. */
+/** Records that chunkpay has answered `request`. */
+export function recordDelivery(request: FragmentRequest): void {
+  const { type, startTime, representation } = request;
+  deliveredRequests.add(request);
+  // dash.js requests an index as a media segment without a time.
+  if (representation && type === "MediaSegment" && Number.isNaN(startTime)) indexedRepresentations.add(representation);
+}
+
+function hasUnverifiedIndex({ representation }: FragmentRequest): boolean {
+  return !!representation?.segments && !indexedRepresentations.has(representation);
+}
+
+/** Unloads the source of `player` at a segment, an index or an MPD that chunkpay has not verified. */
 export function guardPlayer(
   player: MediaPlayerClass,
   getVerifier: () => Verifier,
@@ -27,7 +54,7 @@ export function guardPlayer(
 
   const checkFragment = (event: FragmentEvent) => {
     const { request, response } = event;
-    if (!response || getVerifier().isVerified(response)) return;
+    if (!response || (getVerifier().isVerified(response) && !hasUnverifiedIndex(request))) return;
     if (request.mediaType === "text" && isPageSubtitle(request.url)) return;
     event.response = null;
     stopPlayer(request.url);

@@ -1,7 +1,7 @@
 import type { MediaPlayerClass } from "dashjs";
 import type { Chunkpay } from "../chunkpay.js";
 import { attachTo } from "./attachment.js";
-import { deliveredRequests, guardPlayer } from "./dash-guard.js";
+import { type FragmentRequest, guardPlayer, recordDelivery } from "./dash-guard.js";
 import { prepareReload, type SubtitleSource } from "./dash-reload.js";
 import { formatLocation } from "../locations.js";
 import { decodeText } from "../manifest.js";
@@ -18,7 +18,7 @@ interface DashRequest {
   credentials: string;
   timeout: number;
   customData: {
-    request: { type: string; mediaType?: string; startTime: number };
+    request: FragmentRequest;
     onprogress?: (event: { lengthComputable: boolean; loaded: number; total: number; time: number }) => void;
     onloadend?: () => void;
     onabort?: () => void;
@@ -159,7 +159,7 @@ function createLoader(
           headers: parseHeaders(headerText),
           data,
         });
-        deliveredRequests.add(customData.request);
+        recordDelivery(customData.request);
         customData.onloadend?.();
       });
     return true;

@@ -95,6 +95,18 @@ const DASH_EXTENSIONS = {
       true,
     );
   },
+  "URLLoader for indexes"(player) {
+    function extendLoader() {
+      const { load } = this.parent;
+      const isIndex = ({ type, startTime }) => type === "MediaSegment" && Number.isNaN(startTime);
+      return { load: (config) => (isIndex(config.request) ? loadRange(config) : load(config)) };
+    }
+    async function loadRange({ request, success }) {
+      const response = await fetch(request.url, { headers: { Range: `bytes=${request.range}` } });
+      success(await response.arrayBuffer());
+    }
+    player.extend("URLLoader", extendLoader, true);
+  },
   HTTPLoader: (player) => player.extend("HTTPLoader", () => createUrlLoader(), false),
   "HTTPLoader that delegates"(player) {
     function extendLoader() {
