@@ -27,7 +27,7 @@ func (s *Server) newPublicHandler() http.Handler {
 			// No request carries ambient credentials, so any page may call the API.
 			writer.Header().Set("Access-Control-Allow-Origin", "*")
 			// A page without a ticket takes the service's time from Date.
-			writer.Header().Set("Access-Control-Expose-Headers", "Retry-After, Date")
+			writer.Header().Set("Access-Control-Expose-Headers", "Retry-After, Date, "+protocol.RepeatedHeader)
 			writer.Header().Set("Date", s.clock.Now().UTC().Format(http.TimeFormat))
 			closeAfterResponse(writer)
 			switch {
@@ -102,7 +102,12 @@ func (s *Server) serveLedgerRequest(writer http.ResponseWriter, request *http.Re
 	}
 	shard, refusal := wire.RouteRequest(encoded, verified.Account, s.shardCount)
 	if refusal == nil {
+		var callCount int
 		refusal = repeatUnknownCall(request.Context(), reply, func(ctx context.Context) *protocol.Error {
+			callCount++
+			if callCount > 1 {
+				writer.Header().Set(protocol.RepeatedHeader, "true")
+			}
 			return s.router.Call(ctx, shard, verified.Account, message, reply)
 		})
 	}

@@ -122,7 +122,7 @@ func TestRetryableStatusesHaveRetryAfter(t *testing.T) {
 		testutil.RequireEqual(t, "Retry-After of "+code.String(), recorder.Header().Get("Retry-After"), expected)
 	}
 	_, header, _ := f.callAPI(f.Cluster.Gateways[0].Address, "GET /v1/balance", "", "")
-	testutil.RequireEqual(t, "exposed headers", header.Get("Access-Control-Expose-Headers"), "Retry-After, Date")
+	testutil.RequireEqual(t, "exposed headers", header.Get("Access-Control-Expose-Headers"), "Retry-After, Date, Chunkpay-Repeated")
 }
 
 func TestProxyCannotReuseTheConnectionOfAnAccount(t *testing.T) {

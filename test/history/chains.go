@@ -61,7 +61,7 @@ func (c *checker) collectChains() {
 	})
 	c.visitRedemptions(func(_ *Operation, attempt *Attempt, redemption *payword.Redemption, code protocol.Code) {
 		chain := c.chains[redemption.Terms.Chain]
-		mayHaveEffect := code == protocol.CodeOK || code == protocol.CodeUnknown || code == protocol.CodeAlreadyFinal && attempt.mayBeRepeated()
+		mayHaveEffect := code == protocol.CodeOK || code == protocol.CodeUnknown || code == protocol.CodeAlreadyFinal && attempt.IsRepeated
 		if !mayHaveEffect || !chain.mayChange(redemption, attempt.Call) {
 			return
 		}

@@ -131,7 +131,7 @@ func TestValidHistoriesPass(t *testing.T) {
 			getLastAttempt(e.final).Redeemed[0] = protocol.RedeemResult{CreditedCount: 2}
 		},
 		"a redemption that its gateway has repeated": func(e *example) {
-			e.interim.Attempts[0].Endpoint = "gateway/http"
+			e.interim.Attempts[0].Endpoint, e.interim.Attempts[0].IsRepeated = "gateway/http", true
 			e.interim.Attempts[0].Redeemed[0] = protocol.RedeemResult{CreditedIndex: protocol.NewKnownIndex(4)}
 		},
 		"an old value from a read that overlaps the write": func(e *example) {
@@ -161,6 +161,14 @@ func TestEachRuleCanFail(t *testing.T) {
 			getLastAttempt(e.interim).Redeemed[0].CreditedIndex = protocol.NewKnownIndex(3)
 		}},
 		{"first redemption over a WebSocket credits nothing", RuleChain, func(e *example) { e.interim.Attempts[0].Redeemed[0].CreditedCount = 0 }},
+		{"HTTP redemption without a repeat credits nothing", RuleChain, func(e *example) {
+			e.interim.Attempts[0].Endpoint = "gateway/http"
+			e.interim.Attempts[0].Redeemed[0] = protocol.RedeemResult{CreditedIndex: protocol.NewKnownIndex(4)}
+		}},
+		{"HTTP redemption without a repeat finds its open chain final", RuleChain, func(e *example) {
+			e.final.Attempts = e.final.Attempts[1:]
+			e.final.Attempts[0].Endpoint = "gateway/http"
+		}},
 		{"read misses a chargeback", RuleBalance, func(e *example) { e.addChargeback(0, 4000) }},
 		{"read misses a chargeback that another follows", RuleBalance, func(e *example) {
 			e.addChargeback(0, 4000)

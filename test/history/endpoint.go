@@ -113,41 +113,51 @@ func (e *httpEndpoint) send(ctx context.Context, sender *login, o *Operation, at
 	if o.changesBalance() {
 		body = exchange.request
 	}
-	if err := e.call(ctx, sender, exchange.method, exchange.path, body, exchange.reply); err != nil {
+	header, err := e.callWithHeader(ctx, sender, exchange.method, exchange.path, body, exchange.reply)
+	if err != nil {
 		return err
 	}
+	attempt.IsRepeated = header.Get(protocol.RepeatedHeader) == "true"
 	return exchange.storeReply(o, attempt)
 }
 
 func (e *httpEndpoint) call(ctx context.Context, sender *login, method, path string, input, output any) error {
+	_, err := e.callWithHeader(ctx, sender, method, path, input, output)
+	return err
+}
+
+// callWithHeader also returns the header of a successful response.
+func (e *httpEndpoint) callWithHeader(
+	ctx context.Context, sender *login, method, path string, input, output any,
+) (http.Header, error) {
 	var body bytes.Buffer
 	if input != nil {
 		if err := json.NewEncoder(&body).Encode(input); err != nil {
-			return err
+			return nil, err
 		}
 	}
 	request, err := http.NewRequestWithContext(ctx, method, "https://"+e.node.Address+path, &body)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+sender.token)
 	response, err := e.client.Do(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer response.Body.Close()
 	data, err := io.ReadAll(response.Body)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if response.StatusCode == http.StatusOK {
-		return json.Unmarshal(data, output)
+		return response.Header, json.Unmarshal(data, output)
 	}
 	var refusal protocol.Error
 	if err := json.Unmarshal(data, &refusal); err != nil || refusal.Reason == protocol.CodeOK {
-		return protocol.Errorf(protocol.CodeMalformed, "the reply has status %d and no code: %s", response.StatusCode, data)
+		return nil, protocol.Errorf(protocol.CodeMalformed, "the reply has status %d and no code: %s", response.StatusCode, data)
 	}
-	return &refusal
+	return nil, &refusal
 }
 
 // adminEndpoint is the admin API of one broker.

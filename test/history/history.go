@@ -125,6 +125,8 @@ type Attempt struct {
 	// Delivered marks an HTTP attempt that a rolling restart must not fail: it was
 	// sent on a new or recently used connection, and its sender did not time out.
 	Delivered bool `json:",omitempty"`
+	// IsRepeated marks a reply with protocol.RepeatedHeader. It follows a first copy with an unknown outcome.
+	IsRepeated bool `json:",omitempty"`
 
 	// IsDuplicate, Amount and Pending are those of an admin.Result, but the Amount of a chargeback includes Pending, so that a repeat has the same.
 	IsDuplicate bool                    `json:",omitempty"`

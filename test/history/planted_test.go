@@ -80,6 +80,12 @@ var plantedBugs = []struct {
 		Original: "listener.Close()", Replacement: "listener.Close(); d.server.Close()",
 	}, []string{"rolling-restart"}},
 	{planted.Bug{
+		Name: "HTTP redemption is applied twice", File: "gateway/api.go",
+		Original: "return s.router.Call(ctx, shard, verified.Account, message, reply)",
+		Replacement: `if message.Type() == protocol.TypeRedeem { s.router.Call(ctx, shard, verified.Account, message, reply) }
+			return s.router.Call(ctx, shard, verified.Account, message, reply)`,
+	}, []string{"kill"}},
+	{planted.Bug{
 		Name: "payer finalizes a kept chain", File: "broker/pipeline/request_retire.go",
 		Original: " && !slices.Contains(retirement.Kept, terms.Chain)", Replacement: "",
 	}, []string{"kill"}},

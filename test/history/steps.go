@@ -84,13 +84,15 @@ func (b *stepBuilder) buildRedemption(redemption *payword.Redemption, result *pr
 	}
 }
 
-// mayBeRepeated reports whether the reply may be that of the gateway's own repeat, after a first copy
-// with an unknown outcome. The effect may then precede the reply's count and balance.
-func (a *Attempt) mayBeRepeated() bool { return strings.HasSuffix(a.Endpoint, "/http") }
+// mayFollowHiddenCopy reports whether a gateway's first copy of attempt may have taken effect before the reply's
+// count and balance. A gateway of 0.5.0 marks no repeat, but hides no credit of a redemption either.
+func (o *Operation) mayFollowHiddenCopy(attempt *Attempt) bool {
+	return attempt.IsRepeated || o.isAppliedOnce() && strings.HasSuffix(attempt.Endpoint, "/http")
+}
 
 func (b *stepBuilder) addUnknownSteps(o *Operation) {
 	unknown, definite := o.findUnknownAttempt(), o.findDefiniteAttempt()
-	if unknown == nil && definite != nil && definite.mayBeRepeated() {
+	if unknown == nil && definite != nil && o.mayFollowHiddenCopy(definite) {
 		unknown = definite
 	}
 	if unknown == nil || definite == nil || o.Invalid != "" {

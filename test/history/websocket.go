@@ -102,6 +102,10 @@ func (e *socketEndpoint) serveSocket(s *socket, sender *login) error {
 	if err := s.write(e.lifetime, s.lastRequestID.Add(1), &protocol.Hello{Version: protocol.Version, LoginToken: sender.token}); err != nil {
 		return err
 	}
+	// Without this message, no redemption would state its index. A gateway of 0.5.0 refuses only the message.
+	if err := s.write(e.lifetime, s.lastRequestID.Add(1), &protocol.AcceptExtensions{}); err != nil {
+		return err
+	}
 	close(s.ready)
 	return readMessages(e.lifetime, connection, func(message protocol.RawMessage) bool {
 		if replies, exists := s.pending.LoadAndDelete(message.RequestID()); exists {
