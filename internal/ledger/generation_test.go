@@ -67,7 +67,10 @@ func TestChainOfAnUnknownRestoreIsLostAfterAClockStep(t *testing.T) {
 // The second override numbers its chains below those of the first, whose chains only a restore then refuses.
 func TestChainOfAnUnknownOverrideIsLostAfterAClockStepAndARestore(t *testing.T) {
 	d, lost := overrideTwice(t, 1, false, -time.Minute)
+	// The numbers pass that of the lost chain, so that their order no longer shows the loss.
+	d.resumeAfterPause(time.Hour)
 	funded := d.startDevice(payer).openChain(payee, 10)
+	expectEqual(t, "the funded chain has the higher number", funded.Chain.Sequence > lost.Chain.Sequence, true)
 	d.restoreFromSnapshots(d.encodeShards()...)
 	expectEqual(t, "credit of the lost chain", d.submitTerms(lost, 1000, true), Credit{Code: protocol.CodeChainLost})
 	expectEqual(t, "tokens of the funded chain", d.submitTerms(funded, 4, false).TokenCount, 4)

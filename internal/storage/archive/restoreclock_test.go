@@ -32,6 +32,8 @@ func TestLossOfARestoreEndsWithTheFirstConfirmedTime(t *testing.T) {
 		lastArchivedAt := c.now
 		c.runForDuration(10, 6*time.Minute)
 		c.restore(directory, RestoreOptions{})
+		// A leader's entries never precede the last one, so a time of the restoring host would delay the end of the loss.
+		testutil.RequireEqual(t, "time of the restored shard", c.shards[0].ClampTime(time.Time{}).UTC(), lastArchivedAt)
 		expected := history.Gap{Cause: history.CauseLostWrites, After: lastArchivedAt}
 
 		c.runForDuration(3, time.Minute)
