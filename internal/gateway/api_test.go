@@ -69,6 +69,15 @@ func TestHTTPAPI(t *testing.T) {
 	})
 }
 
+func TestOnlyARepeatedRequestHasTheRepeatedHeader(t *testing.T) {
+	f := startServerFixture(t, func(*config.GatewaySettings) {})
+	// The fake broker answers each GetEntitlement with an unknown outcome.
+	for route, expected := range map[string]string{"GET /v1/balance": "", "GET /v1/entitlement": "true"} {
+		_, header, _ := f.callAPI(f.Cluster.Gateways[0].Address, route, f.IssueToken("alice", time.Hour), "")
+		testutil.RequireEqual(t, protocol.RepeatedHeader+" of "+route, header.Get(protocol.RepeatedHeader), expected)
+	}
+}
+
 func TestHTTPAndWebSocketShareTheRateLimit(t *testing.T) {
 	f := startServerFixture(t, func(settings *config.GatewaySettings) { settings.LedgerRequests = config.Rate{PerMinute: 1, Burst: 1} })
 	c := f.JoinSwarm(0, "alice")

@@ -158,6 +158,8 @@ func answerBatch(payload []byte) []byte {
 		var redeem protocol.Redeem
 		if request.Type() == protocol.TypeGetBalance {
 			reply = &protocol.Balance{Cash: int64(shard)}
+		} else if request.Type() == protocol.TypeGetEntitlement {
+			reply = protocol.NewError(protocol.CodeUnknown)
 		} else if request.Type() == wire.TypeListFrozen {
 			reply = &wire.FrozenListed{Digest: []byte{0}}
 		} else if request.Decode(&redeem) == nil {
