@@ -22,7 +22,7 @@ copy the bytes. Hashing each unknown buffer again would accept a page's copy, bu
 
 With the guards, the download reached 1,999,190 bytes with gzip, so the build's budget rose from 2,000,000 to 2,050,000.
 
-**Not covered.** A page that changes a verified buffer in place, or replaces the code behind the check, such as the transmuxer, chooses its own video. In dash.js, an extension that loads only
-the indexes by itself is not noticed; the segments that those indexes name are still verified.
+**Not covered.** A page that changes a verified buffer in place, or replaces the code behind the check, such as the transmuxer, chooses its own video.
+At first the guard of dash.js did not notice an extension that loads only the indexes. [The review](review-of-payments-and-players.md) found that this lets the CDN choose the ranges, and the guard now stops it.
 
 **Test.** `web/test/extensions.test.js` applies 41 extensions, each before and after attaching, behind a CDN that forges a segment.
