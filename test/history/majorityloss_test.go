@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -20,6 +21,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/replica/store"
+	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/test/planted"
 )
 
@@ -52,22 +54,23 @@ func (l *violationLog) Errorf(format string, arguments ...any) {
 }
 
 func TestPlantedBugsAreCaughtAfterTheLossOfAMajority(t *testing.T) {
-	for _, bug := range []planted.Bug{
-		{
-			Name: "import stops at the commit index of a majority", File: "replica/core/survivors.go",
-			Original: "LastIndex: last.Index}", Replacement: "LastIndex: stored[mostRecent].State.Replica.CommitIndex}",
+	for name, bugs := range map[string][]planted.Bug{
+		// The feed would supply most of the entries that the first change omits.
+		"import stops at the commit index of a majority": {
+			{File: "replica/core/survivors.go", Original: "LastIndex: last.Index}", Replacement: "LastIndex: stored[mostRecent].State.Replica.CommitIndex}"},
+			{File: "broker/diskimport/replay.go", Original: "return index + 1", Replacement: "return 0 * index"},
 		},
-		{
-			Name: "import skips half of the log", File: "broker/diskimport/replay.go",
-			Original: "stored.SplitData(lastIndex)", Replacement: "stored.SplitData(lastIndex); taken, later = taken[:len(taken)/2], nil",
-		},
+		"import skips half of the log": {{
+			File: "broker/diskimport/replay.go", Original: "stored.SplitData(lastIndex)",
+			Replacement: "stored.SplitData(lastIndex); taken, later = taken[:len(taken)/2], nil",
+		}},
 	} {
-		t.Run(bug.Name, func(t *testing.T) {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if planted.WriteOverlay(t, bug); *plantedFlag == 0 {
+			if planted.WriteOverlay(t, bugs...); *plantedFlag == 0 {
 				t.Skip("enable with -planted 20")
 			}
-			executable := planted.BuildExecutable(t, slowDisk, bug)
+			executable := planted.BuildExecutable(t, append(bugs, slowDisk)...)
 			var violations []string
 			for seed := uint64(1); seed <= *plantedFlag && len(violations) == 0; seed++ {
 				t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -137,11 +140,14 @@ func (m *majorityLoss) destroyMajority(options Options) (survivors nodes) {
 	m.random.Shuffle(len(m.shuffled), func(i, j int) { m.shuffled[i], m.shuffled[j] = m.shuffled[j], m.shuffled[i] })
 	m.hold()
 	// A disk may lag, or end in the entries of a deposed leader.
+	var impaired nodes
 	switch m.random.IntN(3) {
 	case 0:
-		m.apply(m.drawMinority(), m.cluster.Kill)
+		impaired = m.drawMinority()
+		m.apply(impaired, m.cluster.Kill)
 	case 1:
-		m.partition(m.drawMinority())
+		impaired = m.drawMinority()
+		m.partition(impaired)
 	}
 	m.hold()
 	if drawPercent(m.random, 60) {
@@ -154,7 +160,11 @@ func (m *majorityLoss) destroyMajority(options Options) (survivors nodes) {
 	destroyed = destroyed[:m.countTolerated()+1]
 	survivors = slices.DeleteFunc(slices.Clone(m.shuffled), func(broker config.Identity) bool { return slices.Contains(destroyed, broker) })
 	stopSurvivor := m.cluster.Kill
-	if drawPercent(m.random, 50) {
+	if options.Seed%2 == 1 {
+		cancelLoad()
+		m.hold()
+		m.depositToAllAccounts(m.shuffled[len(impaired)])
+	} else if drawPercent(m.random, 50) {
 		m.stopBrokers(destroyed, m.cluster.Kill)
 		m.hold()
 		stopSurvivor = m.cluster.Terminate
@@ -165,6 +175,19 @@ func (m *majorityLoss) destroyMajority(options Options) (survivors nodes) {
 	m.apply(m.cluster.ListNodes(), m.cluster.Heal)
 	testutil.RequireNoError(m.t, m.err)
 	return survivors
+}
+
+// depositToAllAccounts makes an acknowledged deposit the last entry of each shard, which no stored commit index covers.
+// Under load, a later write stores that index within milliseconds.
+func (m *majorityLoss) depositToAllAccounts(broker config.Identity) {
+	index := slices.IndexFunc(m.brokers, func(e endpoint) bool { return e.(*adminEndpoint).node.ID == broker.ID })
+	var senders sync.WaitGroup
+	for account := range m.logins {
+		senders.Go(func() {
+			m.sendOnce(m.ctx, m.addDeposit(account, payword.Cash, 1, false), m.brokers[index], probeTimeout)
+		})
+	}
+	senders.Wait()
 }
 
 // stopBrokers stops those of brokers that run.
