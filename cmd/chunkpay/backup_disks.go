@@ -67,7 +67,7 @@ func printImport(output io.Writer, results []diskimport.ShardResult) {
 		end := result.Time.Format(time.RFC3339Nano)
 		switch result.Coverage {
 		case diskimport.CoverageComplete:
-			fmt.Fprintf(output, "Shard %d has a majority of its disks, and loses nothing.\n", result.Shard)
+			fmt.Fprintf(output, "Shard %d has a majority of its disks, and is archived until %s from %s.\n", result.Shard, end, result.Directory)
 		case diskimport.CoveragePartial:
 			fmt.Fprintf(output, "Shard %d has a minority of its disks, and is archived until %s from %s.\n", result.Shard, end, result.Directory)
 		case diskimport.CoverageArchive:
@@ -76,6 +76,10 @@ func printImport(output io.Writer, results []diskimport.ShardResult) {
 			fmt.Fprintf(output, "Shard %d is on none of the disks, so only the archive has it.\n", result.Shard)
 		}
 		printOmissions(output, result.Omitted)
+	}
+	if slices.ContainsFunc(results, func(result diskimport.ShardResult) bool { return result.Coverage == diskimport.CoverageComplete }) {
+		fmt.Fprintln(output, "A majority has every acknowledged write only if each disk is as its broker last left it. "+
+			"The import cannot tell an earlier or partial copy, so check that those times reach the failure.")
 	}
 	if slices.ContainsFunc(results, func(result diskimport.ShardResult) bool { return result.IsOfOtherRestore }) {
 		fmt.Fprintf(output, "The disks are not of the restore that %s names. To restore this archive discards every write since that restore.\n", config.FileName)

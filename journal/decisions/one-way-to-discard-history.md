@@ -34,7 +34,8 @@ Every other replica is replayed too, and compared by its hash or its [writer IDs
 ## Tests
 
 Before each fault, the simulation selects a log from every subset of the intact disks. In 3,000 seeds, that was 3.3 million complete and 3.6 million partial logs, with no violation. Its two planted bugs are caught at seeds 6 and 3.
-`TestRestoreAfterTheLossOfAMajority` passed 24 seeds, whose shards were 25 times a majority, 53 times a minority, 17 times behind the archive and once on no disk, and 16 seeds with delayed log writes. It caught both of its planted bugs at seed 1.
+`TestRestoreAfterTheLossOfAMajority` passed 24 seeds, whose shards were 25 times a majority, 53 times a minority, 17 times behind the archive and once on no disk, and 16 seeds with delayed log writes. An import that stops at a majority's commit index escaped most of its runs,
+because a later write stores that index within milliseconds. Odd seeds therefore end with one deposit for each account. Seed 1 then caught that bug in four runs of four, and 12 seeds passed without it.
 
 ## Time
 

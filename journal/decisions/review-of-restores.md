@@ -56,7 +56,7 @@ That needs a backup which stays stopped from 0.4.0 until 0.6.0, so no rule was a
 | The archive's snapshot, entries or history are damaged, and the disks are current | The import repairs them (`TestImportReplacesTheDamagedFilesOfAnArchive`) |
 | The archive is damaged, and ahead of the disks | By reading, the import adds nothing, and `restore` refuses. Its message now also advises an import into a new archive |
 | Five replicas, with three emptied disks and damaged feeds | A minority, and nothing is lost (`TestImportOfFiveReplicasCountsNoEmptyDisk`) |
-| An earlier or incomplete copy of a disk, or the disks that an override of 0.5.0 gave up | By reading, they can count as a majority, and the import prints "loses nothing". `restore` still prints the time of their last entry. The manual and the upgrade steps say not to use them |
-| Two of five disks, with different uncommitted entries | By reading, only those of the selected disk are listed as left out. The printed time is right |
+| An earlier or incomplete copy of a disk, or the disks that an override of 0.5.0 gave up | By reading, they can count as a majority, and the import prints "loses nothing". `restore` still prints the time of their last entry. The manual and the upgrade steps say not to use them. **Since changed:** the import prints the time that it has reached, and that it cannot tell such a copy |
+| Two of five disks, with different uncommitted entries | By reading, only those of the selected disk are listed as left out. The printed time is right. **Since fixed** (`TestOmissionsCoverEveryDiskOfAMinority`) |
 
 No code of the override or the refund was dead. Epochs, the clock rule for a single voter, `DiscardLostSpills` and the replay of refunds serve what 0.5.0 has stored, and their comments now say so.

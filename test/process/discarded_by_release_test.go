@@ -107,7 +107,7 @@ func TestReconcileSinceReportsTheDepositsThatAnAbandonedRestoreBringsBack(t *tes
 	h.requireOutput("reconcile --since "+laterEnd, true, "no admin operation")
 
 	h.applyToBrokers(h.Terminate)
-	h.requireOutput("backup --from-disk "+h.moveDisks()(1, 2, 3), true, "loses nothing")
+	h.requireOutput("backup --from-disk "+h.moveDisks()(1, 2, 3), true, "has a majority of its disks, and is archived until")
 	h.requireOutput("restore", true, "Restored 2 accounts and 0 open chains")
 	testutil.RequireEqual(t, "generation after the abandoned one", testutil.Must(config.Load(h.Config.Directory)).Restore.Generation, 2)
 }

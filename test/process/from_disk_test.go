@@ -138,7 +138,7 @@ func TestDisksSupplyTheFilesOfAGapInTheArchive(t *testing.T) {
 	listDisks := h.moveDisks()
 	withFeed := t.TempDir()
 	copyPaths(t, withFeed, os.DirFS(h.Config.Directory), "archive")
-	h.requireOutput("backup --archive "+withFeed+"/archive --from-disk "+listDisks(1, 2), true, "loses nothing")
+	h.requireOutput("backup --archive "+withFeed+"/archive --from-disk "+listDisks(1, 2), true, "has a majority of its disks, and is archived until")
 	testutil.RequireEqual(t, "timelines after an import with the feeds", len(testutil.Must(filepath.Glob(withFeed+"/archive/shard-*/timeline-*"))), 1)
 
 	// A replica without its snapshot counts as lost.
@@ -224,6 +224,8 @@ func TestImportRefusesTwoHistories(t *testing.T) {
 	h.requireOutput("backup --archive "+longer, true, "Archived")
 	archivedIndex := h.readLastIndex()
 	h.requireOutput("backup --archive "+longer+" --from-disk "+first+"/data/broker-1", true, "the archive has later entries")
+	// These copies lack the last deposits.
+	h.requireOutput("backup --archive "+t.TempDir()+" --from-disk "+first+"/data/broker-1 "+first+"/data/broker-2", true, "cannot tell an earlier or partial copy")
 
 	rollBack()
 	kept := h.createAccount(payword.Cash, 4242)
@@ -242,7 +244,7 @@ func TestImportRefusesTwoHistories(t *testing.T) {
 	h.requireOutput("backup --from-disk "+listDisks(2)+" "+first+"/data/broker-1", false, "have different histories, as after a rollback of disks")
 
 	// A new archive keeps the rolled-back disks.
-	h.restoreFromDisks(listDisks(1, 2, 3), "loses nothing")
+	h.restoreFromDisks(listDisks(1, 2, 3), "has a majority of its disks, and is archived until")
 	testutil.RequireEqual(t, "cash of the kept history", h.readCash(kept), 4242)
 	testutil.RequireEqual(t, "cash of the discarded history", h.readCash(discarded), 0)
 }
@@ -323,4 +325,43 @@ func TestReturningMajorityAcknowledgesNoWriteOfARecoveredCaller(t *testing.T) {
 	h.restartBrokers()
 	testutil.RequireEqual(t, "cash of the acknowledged deposit", h.readCash("alice"), 500)
 	testutil.RequireEqual(t, "status of the repeat", h.postDeposit(token, "bob"), http.StatusOK)
+}
+
+func TestKilledImportIsRefusedAndRepeated(t *testing.T) {
+	t.Parallel()
+	h := startCluster(t)
+	deposits := make([]admin.Deposit, 5000)
+	for index := range deposits {
+		deposits[index] = admin.Deposit{Account: fmt.Sprint("viewer-", index), Amount: 7, Class: payword.Cash, Reference: fmt.Sprint("card-", index)}
+	}
+	testutil.Must(h.admin.Deposit(h.ctx, deposits))
+	h.applyToBrokers(h.Terminate)
+	disks := h.moveDisks()(1, 2)
+	arguments := append(strings.Fields("backup --from-disk "+disks), "--dir", h.Config.Directory)
+	// Each attempt continues the archive of the previous one, and is killed once it has reached the entries of one more shard.
+	killedCount := 0
+	for shard := range h.Config.ShardCount {
+		command := exec.CommandContext(h.ctx, clustertest.BuildExecutable(t), arguments...)
+		testutil.RequireNoError(t, command.Start())
+		pattern := h.Config.ResolvePath(fmt.Sprintf("archive/shard-%04d/timeline-*", shard))
+		for len(testutil.Must(filepath.Glob(pattern))) == 0 && h.ctx.Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		_ = command.Process.Kill() // It may have finished.
+		if command.Wait() == nil {
+			break
+		}
+		killedCount++
+		if output, err := h.runCommand("audit --offline"); err == nil && !strings.Contains(output, "Balanced: 5000 accounts") {
+			t.Errorf("the archive of a killed import passes for a complete one: %s", output)
+		}
+	}
+	testutil.RequireEqual(t, "an import was killed", killedCount > 0, true)
+	h.restoreFromDisks(disks, "has a majority of its disks")
+	for index, result := range testutil.Must(h.admin.Deposit(h.ctx, deposits)) {
+		testutil.RequireEqual(t, "the repeat of "+deposits[index].Reference+" is a duplicate", result.Duplicate, true)
+	}
+	for index := range 8 {
+		h.requireOutput(fmt.Sprint("statement viewer-", index), true, fmt.Sprint("card-", index))
+	}
 }

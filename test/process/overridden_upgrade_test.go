@@ -77,7 +77,7 @@ func TestClusterThatTheReleaseRestoredAndOverrodeIsUpgraded(t *testing.T) {
 	h.applyToBrokers(h.Terminate)
 	listDisks := h.moveDisks()
 	h.requireOutput("backup --from-disk "+listDisks(1)+" "+givenUp+"/data/broker-2", false, "before and after a `broker override`")
-	h.restoreFromDisks(listDisks(1, 3), "loses nothing")
+	h.restoreFromDisks(listDisks(1, 3), "has a majority of its disks, and is archived until")
 	testutil.RequireEqual(t, "the generation is new", h.Config.Restore.Generation > overridden.OverrideGeneration, true)
 	testutil.RequireEqual(t, "the restored file has the table [override]", testutil.Must(config.Load(h.Config.Directory)).Override != nil, false)
 	testutil.RequireEqual(t, "cash", h.readCash(subject), 777)

@@ -21,7 +21,8 @@ const maxSharePerImport = 3
 type Coverage string
 
 const (
-	// CoverageComplete means that a majority of the shard's disks was read, so no acknowledged write is missing.
+	// CoverageComplete means that a majority of the shard's disks was read. No acknowledged write is then
+	// missing, unless a disk is an earlier copy, which nothing on it shows.
 	CoverageComplete Coverage = "majority"
 	// CoveragePartial means that a minority of its disks was read, up to the last entry that is known to be committed.
 	CoveragePartial Coverage = "minority"
@@ -40,7 +41,7 @@ type ShardResult struct {
 	Time      time.Time `json:"time,omitzero"`
 	// IsOfOtherRestore is true if the disks have run under another restore than the configuration names.
 	IsOfOtherRestore bool `json:"is_of_other_restore,omitempty"`
-	// Omitted describes the entries of that log that are not known to be committed, and that the archive lacks.
+	// Omitted describes the entries of the disks that are not known to be committed, and that the archive lacks.
 	Omitted Omissions `json:"omitted,omitzero"`
 }
 
@@ -93,6 +94,6 @@ func (d *Disks) importShard(ctx context.Context, writer *archive.Writer, shard u
 	default:
 		result.Coverage = CoveragePartial
 	}
-	result.Omitted, err = describeOmissions(selected.omitted[min(surplusCount, uint64(len(selected.omitted))):])
+	result.Omitted, err = describeOmissions(selected.omitted, lineage.Position.EntryCount+surplusCount)
 	return result, err
 }

@@ -21,7 +21,7 @@ type replay struct {
 	start   ledger.Position
 	records []feed.Record
 	// omitted has the entries of the log after those.
-	omitted [][]byte
+	omitted []omittedEntry
 	// The broker may have stopped before it wrote the files that these entries produce, so they are kept.
 	closedSegments map[history.Segment]*history.ClosedSegment
 	spillsByName   map[string][]byte
@@ -50,7 +50,9 @@ func replayLog(ctx context.Context, source disk, shard uint16, lastIndex uint64)
 		return nil, err
 	}
 	appliedCount := countEntriesUntil(later, r.recorder.Ledger.Position(), spool.End())
-	r.omitted = later[appliedCount:]
+	for index := appliedCount; index < len(later); index++ {
+		r.omitted = append(r.omitted, omittedEntry{r.recorder.Ledger.Position().EntryCount + uint64(index) + 1, later[index]})
+	}
 	return r, r.applyEntries(ctx, later[:appliedCount])
 }
 

@@ -61,6 +61,10 @@ func (d *Disks) compareReplicas(ctx context.Context, shard uint16, stored []core
 			return nil, fmt.Errorf("%s and %s have different histories, as after a rollback of disks; import the disks of only one",
 				selected.disk.directory, other.disk.directory)
 		}
+		if !isComplete {
+			// The lost disks may have committed the last entries of either log.
+			selected.omitted = append(selected.omitted, other.omitted...)
+		}
 	}
 	return selected, nil
 }
