@@ -12,10 +12,8 @@ const (
 	profileCount = 20_000
 	// maxUploaderCount is the default of peer.Policy.MaxSources.
 	maxUploaderCount = 8
-	// networkEfficiency is the part of a network's capacity that the shipped rate controller uses. It
-	// takes loss and the downloader's queue for a queue on its uplink. The value is fitted to sim;
-	// see journal/decisions/internet-model.md.
-	networkEfficiency = 0.3
+	// uplinkEfficiency is the part of a clean uplink that the shipped rate controller uses.
+	uplinkEfficiency = 0.8
 )
 
 // audience is the viewers of one rendition. A swarm has the viewers of one title and one rendition.
@@ -60,8 +58,10 @@ func (m *model) computeCapacity(class workload.UploadClass, profile *internet.Pr
 	if len(m.workload.ListSites()) > 0 {
 		mbps = profile.UploadMbps
 	}
-	if m.workload.Network != nil {
-		mbps *= networkEfficiency
+	if network := m.workload.Network; network != nil {
+		// The shipped rate controller takes a pair's recovery from loss for a queue on its uplink, and cuts
+		// the one rate that all pairs share. So an uploader sends in all about what one pair could carry.
+		mbps = min(uplinkEfficiency*mbps, internet.EstimatePairMbps(network, *profile, *m.drawProfile()))
 	}
 	return mbps / m.audience.mbps
 }
@@ -72,7 +72,7 @@ func (m *model) drawPairRate(downloader, uploader *internet.Profile) float64 {
 	case network == nil && m.random.Float64() >= m.UnreachableFraction:
 		return math.Inf(1)
 	case network != nil && internet.CanConnect(m.workload.Seed, *downloader, *uploader):
-		return networkEfficiency * internet.EstimatePairMbps(network, *downloader, *uploader) / m.audience.mbps
+		return internet.EstimatePairMbps(network, *downloader, *uploader) / m.audience.mbps
 	default:
 		return 0
 	}

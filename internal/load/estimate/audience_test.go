@@ -1,0 +1,55 @@
+package estimate
+
+import (
+	"math"
+	"testing"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/load/workload"
+)
+
+// The expected values are the offloads of sim, from journal/decisions/internet-model.md.
+func TestOffloadOnANetworkIsNearThatOfSim(t *testing.T) {
+	for name, expected := range map[string]float64{"internet": 0.19, "internet-hard": 0.04} {
+		offload, _ := computeShares(loadScaled(name), Options{})
+		t.Logf("%s: %.3f", name, offload)
+		if math.Abs(offload-expected) > MaxErrorPoints/100.0 {
+			t.Errorf("%s: the offload is %.3f, expected %v within %d points", name, offload, expected, MaxErrorPoints)
+		}
+	}
+}
+
+func TestNetworkAndRenditionsLimitThePeerShare(t *testing.T) {
+	computePeerShare := func(modify func(*workload.Workload)) float64 {
+		source := loadScaled("internet")
+		source.Catalog.TitleCount, source.Viewers.InitialCount = 1, 200
+		source.Renditions = []workload.Rendition{{Fraction: 1, Mbps: 4, DownloadMbps: 50}}
+		source.Network.AccessClasses = []workload.AccessClass{{Fraction: 1, Access: workload.Access{RoundTrip: 14}}}
+		modify(source)
+		_, peerShare := computeShares(source, Options{})
+		return peerShare
+	}
+	baseline := computePeerShare(func(*workload.Workload) {})
+	for name, modify := range map[string]func(*workload.Workload){
+		"loss":           func(w *workload.Workload) { w.Network.AccessClasses[0].LossFraction = 0.002 },
+		"symmetric NATs": func(w *workload.Workload) { w.Network.NATFractions = workload.NATFractions{Symmetric: 1} },
+		"switches":       func(w *workload.Workload) { w.Viewers.SwitchesPerHour = 60 },
+		"two renditions": func(w *workload.Workload) {
+			w.Renditions = []workload.Rendition{{Fraction: 0.5, Mbps: 4}, {Fraction: 0.5, Mbps: 4.01}}
+		},
+	} {
+		if peerShare := computePeerShare(modify); peerShare > baseline-0.05 {
+			t.Errorf("with %s, the peer share is %.3f, expected well below %.3f", name, peerShare, baseline)
+		}
+	}
+}
+
+func TestPlayedBytesFollowTheRenditions(t *testing.T) {
+	source := loadScaled("internet")
+	source.Catalog.TitleCount, source.Renditions = 1, []workload.Rendition{{Fraction: 1, Mbps: 2, DownloadMbps: 50}}
+	row := testutil.Must(Compute(source, Options{}, Prices{TokenEarning: 1})).Rows[0]
+	// In an hour, 2,000 viewers play 1,800 GB at 2 Mbit/s.
+	if math.Abs(row.OffloadedGB-row.Offload*1800) > 1e-6 {
+		t.Errorf("an offload of %v is %v GB, expected that part of 1,800", row.Offload, row.OffloadedGB)
+	}
+}
