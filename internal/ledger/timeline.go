@@ -251,6 +251,7 @@ func (s *Shard) readReserved(row *accountRow) ClassAmounts {
 // advanceTimeline takes what the account owes, and removes the steps that depend on no open chain.
 // The lot with newLotNumber, unless that is 0, belongs to the current operation.
 func (s *Shard) advanceTimeline(row *accountRow, t *timeline, newLotNumber uint32) {
+	hadCharge := t.hasCharge
 	needsCollection := t.hasCharge || slices.ContainsFunc(t.steps, func(step timelineStep) bool { return step.isCorrection() })
 	if needsCollection {
 		s.collectSteps(row, t, newLotNumber)
@@ -269,6 +270,9 @@ func (s *Shard) advanceTimeline(row *accountRow, t *timeline, newLotNumber uint3
 	}
 	if len(t.steps) == 1 && (!t.hasCharge || row.value.escrow == 0) && t.base.sumOverdueGifts() == 0 {
 		s.endTimeline(row, t)
+	} else if s.version >= op.Version5 && hadCharge && !t.hasCharge {
+		// Without hasCharge, earnings get no boundary, but the last segment may already have exceeded the cash.
+		s.separateLaterEarnings(t)
 	}
 }
 
