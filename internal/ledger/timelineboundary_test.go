@@ -91,9 +91,11 @@ func TestEarningsAfterACollectedChargebackPayForNoEarlierSpend(t *testing.T) {
 	const cash, allowance = payword.Cash, payword.Allowance
 	a := newHistoryAccount(newOracleFixture(t))
 	for _, command := range []billingStep{
-		{"deposit", allowance, 200}, {"open", 0, 25}, {"deposit", cash, 100}, {"deposit", cash, 100}, {"adjust", cash, -10},
+		{"deposit", allowance, 200}, {"open", 0, 25}, {"deposit", cash, 100}, {"deposit", cash, 100},
+		{"adjust", cash, -10},
 		{"chargeback", cash, 2}, {"chargeback", cash, 3}, {"open", 0, 5}, {"open", 0, 5}, {"adjust", allowance, 10},
-		{"spend", cash, 30}, {"settle", 0, 0}, {"settle", 0, 0}, {"earn", cash, 10}, {"lower", allowance, 0}, {"settle", 0, 0},
+		{"spend", cash, 30}, {"settle", 0, 0}, {"settle", 0, 0}, {"earn", cash, 10},
+		{"lower", allowance, 0}, {"settle", 0, 0},
 	} {
 		expectEqual(t, "command "+command.name+" is possible", a.sendCommand(command), true)
 	}

@@ -303,3 +303,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K294: in dash.js, a preloaded period keeps its track when the entitlement begins or ends](K294-dash-preloaded-period-keeps-its-track.md)
 - [K295: a reader called a file damaged that the retention had deleted while it ran](K295-retention-looks-like-damage.md)
 - [K296: A chargeback was replayed before a correction that had already been collected](K296-charge-precedes-a-collected-correction.md)
+- [K297: After a chargeback, later earnings paid for an earlier spend in the replay](K297-earnings-pay-for-an-earlier-spend.md)
