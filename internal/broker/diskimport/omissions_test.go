@@ -35,9 +35,9 @@ func TestOmissionsCoverEveryDiskOfAMinority(t *testing.T) {
 	testutil.RequireEqual(t, "isComplete", isComplete, false)
 	testutil.RequireEqual(t, "entry count", selected.recorder.Ledger.Position().EntryCount, 2)
 	for archivedCount, expected := range map[uint64]string{2: "[3 4 5 6]", 4: "[6]", 5: "[]"} {
-		var accounts []byte
+		var accounts []int
 		for _, write := range testutil.Must(describeOmissions(selected.omitted, archivedCount)).AdminWrites {
-			accounts = append(accounts, write.Account[0])
+			accounts = append(accounts, int(write.Account[0]))
 		}
 		testutil.RequireEqual(t, fmt.Sprint("omitted deposits after entry ", archivedCount), fmt.Sprint(accounts), expected)
 	}
