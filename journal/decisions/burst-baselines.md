@@ -87,11 +87,12 @@ These runs are of 0.5.0 (a9407ab8), but for `autoplay`, which is of 571cb6a6.
 | `exits` | **Passes,** 0.58 s* | 74 to 124 | 0.45 (30 to 139), 0.52 (167 to 196) | 0.6* (20 to 49) |
 | `burst` | Fails, 60 s* | 74 to 124 | 0.87 (167 to 196) | 1.0* (34 to 72) |
 | `autoplay` | Fails, 98 s* | 62 to 113 | 1.25, narrowly (122 to 214) | 1.5 (135 to 171) |
-| `flash` | Fails, 107 s* | 77 to 127 | 1.25* (20 to 49), 2.0 (122 to 214), 3.0 (135 to 155), 4.0 (51 to 115) | None of those tried |
+| `flash` | Fails, 107 s* | 77 to 127 | 1.25* (20 to 49), 2.0 (122 to 214), 3.0 (135 to 155), 4.0 (51 to 115), and 5.0 narrowly (12 to 33) | None of those tried |
 | `zone` | Fails, 74 s* | 70 to 117 | 0.87 (63 to 151) | 1.0 (167 to 196), 1.25 (30 to 139) |
 | `slow-broker` | Fails, 1.7 s* and 61 s in two runs | 70 to 117; 122 to 219 | 0.87, narrowly (49 to 112) | 1.0 (135 to 162) |
 
-A scenario needs somewhat more than its peak without a budget, and half as much again where two gateway hosts carry it. So the killed gateway, and not the crowd, sets the budget of `flash`.
+A scenario needs somewhat more than its peak without a budget, and half as much again where two gateway hosts carry it. So the killed gateway, and not the crowd, probably sets the budget of `flash`.
+At 4.0 and 5.0 it missed only the first commitment's p99, with 2.3 and 1.3 s. 0.5.0 was not run without a budget.
 
 ## Real peers
 
