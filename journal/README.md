@@ -54,6 +54,7 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [A ring report for a full-size day](decisions/ring-report.md)
 - [A restore changes no account](decisions/restore-changes-no-account.md)
 - [Writer IDs show whether one state descends from another](decisions/writer-ids.md)
+- [One way to discard history](decisions/one-way-to-discard-history.md)
 
 ## Gateways
 
@@ -140,6 +141,8 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [Checking the promises of 0.3.0](decisions/promise-check.md)
 - [The packages of brokers and gateways](decisions/service-packages.md)
 - [Real clients against the real services, in virtual time](decisions/virtual-time-cluster.md)
+- [Review of the changes to payments, settings, players and billing](decisions/review-of-payments-and-players.md)
+- [Review of the restores, the import and the writer IDs](decisions/review-of-restores.md)
 
 ## Load tests and past figures
 
@@ -152,6 +155,7 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [The ledger against PostgreSQL and TigerBeetle: every run](decisions/ledger-comparison.md)
 - [The service's figures at release 0.2.0](decisions/release-0.2-figures.md)
 - [The swarm and the ledger at release 0.3.0, against 0.2.0](decisions/release-0.3-figures.md)
+- [Measuring bursts, and their baselines](decisions/burst-baselines.md)
 
 ## Bugs
 
