@@ -55,9 +55,10 @@ func (l *violationLog) Errorf(format string, arguments ...any) {
 
 func TestPlantedBugsAreCaughtAfterTheLossOfAMajority(t *testing.T) {
 	for name, bugs := range map[string][]planted.Bug{
-		// The feed would supply most of the entries that the first change omits.
+		// The feed would supply most of the entries that the first change omits. That change uses the highest
+		// commit index, because the import refuses a log that lacks the committed entries of another disk.
 		"import stops at the commit index of a majority": {
-			{File: "replica/core/survivors.go", Original: "LastIndex: last.Index}", Replacement: "LastIndex: stored[mostRecent].State.Replica.CommitIndex}"},
+			{File: "replica/core/survivors.go", Original: "LastIndex: last.Index}", Replacement: "LastIndex: stored[mostCommitted].State.Replica.CommitIndex}"},
 			{File: "broker/diskimport/replay.go", Original: "return index + 1", Replacement: "return 0 * index"},
 		},
 		"import skips half of the log": {{
