@@ -156,6 +156,7 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [The service's figures at release 0.2.0](decisions/release-0.2-figures.md)
 - [The swarm and the ledger at release 0.3.0, against 0.2.0](decisions/release-0.3-figures.md)
 - [Measuring bursts, and their baselines](decisions/burst-baselines.md)
+- [A packet-level model of the Internet for `sim`](decisions/internet-model.md)
 
 ## Bugs
 

@@ -304,3 +304,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K295: a reader called a file damaged that the retention had deleted while it ran](K295-retention-looks-like-damage.md)
 - [K296: A chargeback was replayed before a correction that had already been collected](K296-charge-precedes-a-collected-correction.md)
 - [K297: After a chargeback, later earnings paid for an earlier spend in the replay](K297-earnings-pay-for-an-earlier-spend.md)
+- [K298: a native pair waited for its timeout if the other end closed before the channel opened](K298-closed-before-the-channel-opens.md)

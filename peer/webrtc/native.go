@@ -98,7 +98,10 @@ func (p *platform) newConnection() (*connection, error) {
 	// The protocol has one channel; another could only waste memory.
 	peerConnection.OnDataChannel(func(*pion.DataChannel) { c.Close() })
 	peerConnection.OnConnectionStateChange(func(state pion.PeerConnectionState) {
-		if state == pion.PeerConnectionStateFailed {
+		// When the other end ends DTLS, pion closes the connection without a failed state. An open
+		// channel reports that after its last message, but one that has not opened never would.
+		isClosedEarly := state == pion.PeerConnectionStateClosed && !isClosed(c.opened)
+		if state == pion.PeerConnectionStateFailed || isClosedEarly {
 			c.Close()
 		}
 	})
