@@ -217,6 +217,7 @@ func TestInitRefusesAnExistingCluster(t *testing.T) {
 }
 
 func TestDemoEndsWithABalancedAudit(t *testing.T) {
+	t.Parallel()
 	shell{t, t.TempDir()}.expectSuccess("demo", "balanced: ")
 }
 

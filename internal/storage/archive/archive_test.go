@@ -98,6 +98,7 @@ func listFiles(t *testing.T, directory, pattern string) []string {
 }
 
 func TestStatementsExplainEveryBalance(t *testing.T) {
+	t.Parallel()
 	c, directory := newTestCluster(t, 1), t.TempDir()
 	for round := range 6 {
 		c.runSteps(300)
@@ -149,6 +150,7 @@ func (c *testCluster) sumDepositEvents(directory string) (sum int64) {
 }
 
 func TestHistorySurvivesAnOverrunOfTheFeed(t *testing.T) {
+	t.Parallel()
 	c, directory := newTestCluster(t, 2), t.TempDir()
 	c.runSteps(300)
 	c.backUp(directory)
@@ -177,6 +179,7 @@ func TestHistorySurvivesAnOverrunOfTheFeed(t *testing.T) {
 }
 
 func TestOutageBeyondTheBrokersHistoryIsReported(t *testing.T) {
+	t.Parallel()
 	c, directory := newTestCluster(t, 4), t.TempDir()
 	c.runSteps(300)
 	c.backUp(directory)
@@ -203,6 +206,7 @@ func TestOutageBeyondTheBrokersHistoryIsReported(t *testing.T) {
 }
 
 func TestRetentionKeepsStatementsAndRestores(t *testing.T) {
+	t.Parallel()
 	c, directory := newTestCluster(t, 13), t.TempDir()
 	for round := range 6 {
 		if c.runSteps(200); round == 2 {
@@ -236,6 +240,7 @@ func TestRetentionKeepsStatementsAndRestores(t *testing.T) {
 }
 
 func TestEventsResumeAtACursor(t *testing.T) {
+	t.Parallel()
 	c, directory := newTestCluster(t, 3), t.TempDir()
 	listEvents := func(after EventCursor) (events []ledger.Event, last EventCursor) {
 		testutil.RequireNoError(t, c.openArchive(directory).ReplayShard(t.Context(), 0, after, func(event *Event) {

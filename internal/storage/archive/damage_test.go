@@ -253,6 +253,7 @@ func TestFilesOfAnotherShardAreRefused(t *testing.T) {
 }
 
 func TestFilesOfAnotherCopyOrShardAreReported(t *testing.T) {
+	t.Parallel()
 	c, directory := newTestCluster(t, 1), t.TempDir()
 	c.upgradeShards()
 	var older string

@@ -43,6 +43,7 @@ func (c *testCluster) countPrivateReferences(directory string) (count int) {
 }
 
 func TestEventsKeepTheReferenceOfADiscardedWrite(t *testing.T) {
+	t.Parallel()
 	for _, accountSurvives := range []bool{false, true} {
 		c, directory := discardTwoWrites(t, accountSurvives, func(*testCluster) {})
 		c.runSteps(100)
@@ -60,6 +61,7 @@ func TestEventsKeepTheReferenceOfADiscardedWrite(t *testing.T) {
 }
 
 func TestErasureReachesTheNotesOfDiscardedWrites(t *testing.T) {
+	t.Parallel()
 	for _, accountSurvives := range []bool{false, true} {
 		erase := func(c *testCluster) { c.eraseAccount(testPayer) }
 		_, directory := discardTwoWrites(t, accountSurvives, erase)

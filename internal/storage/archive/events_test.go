@@ -52,6 +52,7 @@ func TestEventsHaveEachDepositOnceAcrossRestoresFromAnOlderCopy(t *testing.T) {
 }
 
 func TestGapEventListsTheTimesWithoutHistory(t *testing.T) {
+	t.Parallel()
 	for outageDayCount, expectedGapCount := range map[int]int{3: 0, history.RetainedDayCount + 2: 1} {
 		c, directory := newTestCluster(t, 4), t.TempDir()
 		c.runSteps(100)
@@ -74,6 +75,7 @@ func (c *testCluster) listEvents(directory string, after EventCursor) (events []
 }
 
 func TestCursorOfADiscardedHistoryIsRefused(t *testing.T) {
+	t.Parallel()
 	c, directory := newTestCluster(t, 1), t.TempDir()
 	c.runSteps(100)
 	c.backUp(directory)

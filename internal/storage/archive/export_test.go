@@ -55,6 +55,7 @@ func TestExportHasOneStateAlthoughTheBackupReplacesItsFiles(t *testing.T) {
 }
 
 func TestAuditAcceptsFilesThatTheBackupHasYetToDerive(t *testing.T) {
+	t.Parallel()
 	c, directory := newTestCluster(t, 1), t.TempDir()
 	c.upgradeShards()
 	c.backUp(directory)

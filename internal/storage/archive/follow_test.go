@@ -34,6 +34,7 @@ func (c *testCluster) captureDisks() (rollBack func()) {
 }
 
 func TestBackupRefusesARolledBackCluster(t *testing.T) {
+	t.Parallel()
 	c, directory := newTestCluster(t, 1), t.TempDir()
 	c.upgradeShards()
 	c.runSteps(100)

@@ -39,6 +39,7 @@ func (c *testCluster) requireSameRestore(directory, expectedDirectory string) {
 }
 
 func TestImportOfAnotherRestoreLeavesTheArchivedWrites(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		otherGeneration    uint16
 		isOfCurrentRestore bool
@@ -74,6 +75,7 @@ func TestImportOfAnotherRestoreLeavesTheArchivedWrites(t *testing.T) {
 }
 
 func TestImportFollowsARestoreThatTheBackupHasMissed(t *testing.T) {
+	t.Parallel()
 	for name, isOfCurrentRestore := range map[string]bool{"current restore": true, "other restore": false} {
 		t.Run(name, func(t *testing.T) {
 			c, directory, expectedDirectory := newTestCluster(t, 1), t.TempDir(), t.TempDir()
@@ -96,6 +98,7 @@ func TestImportFollowsARestoreThatTheBackupHasMissed(t *testing.T) {
 }
 
 func TestImportReplacesTheDamagedFilesOfAnArchive(t *testing.T) {
+	t.Parallel()
 	for name, pattern := range map[string]string{
 		"snapshot": "timeline-*/*.snapshot", "entries": "timeline-*/*.entries", "history": "history/*",
 	} {

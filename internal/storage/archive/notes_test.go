@@ -17,6 +17,7 @@ import (
 )
 
 func TestRestoreKeepsTheTextOfEveryWriteBeforeItsCutoff(t *testing.T) {
+	t.Parallel()
 	for name, testCase := range map[string]struct {
 		// fetchesEachWrite is false if a segment closes before the backup reads its entries.
 		fetchesEachWrite, dropsRecords, servesFromFollower bool
@@ -69,6 +70,7 @@ func TestRestoreKeepsTheTextOfEveryWriteBeforeItsCutoff(t *testing.T) {
 
 // TestDamageIsNeverSilent has the other kinds of file.
 func TestDamagedSpillsAndRecentNotesAreNeverSilent(t *testing.T) {
+	t.Parallel()
 	c, directory, random := newTestCluster(t, 1), t.TempDir(), rand.New(rand.NewPCG(1, 1))
 	c.upgradeShards()
 	c.fillSpill("in a gap")

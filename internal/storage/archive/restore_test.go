@@ -71,6 +71,7 @@ func (c *testCluster) expectExactConservation() {
 }
 
 func TestBackupUnderLoadRestoresConsistently(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(6) {
 		c, directory := newTestCluster(t, seed), t.TempDir()
 		if c.runSteps(500); seed%2 == 0 {
@@ -161,6 +162,7 @@ func TestRestoreClosesAChainWhoseSealOnlyThePayerHas(t *testing.T) {
 }
 
 func TestRestoreRepeatsSettlementThatThePayerLacks(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		version        uint16
 		isAcknowledged bool
@@ -209,6 +211,7 @@ func TestRestoreClaimsTheReferenceOfEveryDeposit(t *testing.T) {
 }
 
 func TestRestoreKeepsEveryArchivedEntry(t *testing.T) {
+	t.Parallel()
 	var lowestWriteOff, highestWriteOff int64
 	for seed := range uint64(30) {
 		c, directory := newTestCluster(t, seed), t.TempDir()

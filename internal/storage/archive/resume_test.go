@@ -25,6 +25,7 @@ func (c *testCluster) depositRange(first, last int64) {
 }
 
 func TestEventsResumeAfterTheRetentionHasDeletedAFork(t *testing.T) {
+	t.Parallel()
 	// Each function is called before the writes that the fork discards, and returns the fork.
 	prepareRestore := func(c *testCluster, directory string) func() {
 		older := copyArchive(c.t, directory)

@@ -119,6 +119,7 @@ func (r *rollbackRun) runStep() {
 }
 
 func TestRollbackIsReportedExactlyIfTheArchiveIsNoPrefix(t *testing.T) {
+	t.Parallel()
 	outcomeCounts := map[bool]int{}
 	for seed := range *rollbackSeedCount {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

@@ -108,6 +108,7 @@ func TestStoppedBackupNoticesARollback(t *testing.T) {
 }
 
 func TestStoppedBackupNoticesARollbackAtAnyVersionAndTime(t *testing.T) {
+	t.Parallel()
 	// The disks are copied at copyVersion, archived at archiveVersion, and restart at restartVersion after pause.
 	for _, testCase := range []struct {
 		name                                        string
@@ -149,6 +150,7 @@ func TestStoppedBackupNoticesARollbackAtAnyVersionAndTime(t *testing.T) {
 }
 
 func TestOutagesAndClockStepsAreNoRollbackWithoutWriters(t *testing.T) {
+	t.Parallel()
 	c, directory := newTestCluster(t, 1), t.TempDir()
 	c.upgradeToVersion(op.Version4)
 	for range 40 {
@@ -165,6 +167,7 @@ func TestOutagesAndClockStepsAreNoRollbackWithoutWriters(t *testing.T) {
 
 // Without writers, a rollback can leave no evidence, and the backup must then warn. At op.Version4, a pause is evidence.
 func TestRollbackWithoutWritersIsRefusedOrWarnedOf(t *testing.T) {
+	t.Parallel()
 	for seed := range 3 * *rollbackSeedCount {
 		c, directory := newTestCluster(t, seed), t.TempDir()
 		runWithClockSteps := func() {
@@ -221,6 +224,7 @@ func TestOnlyAGapThatStartsBeforeTheUpgradeIsUnverified(t *testing.T) {
 }
 
 func TestBackupRefusesAGapThatIsLongerThanTheListOfWriters(t *testing.T) {
+	t.Parallel()
 	c, directory := newTestCluster(t, 1), t.TempDir()
 	c.upgradeToLatest()
 	c.backUp(directory)
@@ -263,6 +267,7 @@ func (c *testCluster) restoreTentatively(directory string) (abandonRestore func(
 }
 
 func TestAuditCrossesAnAbandonedRestore(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(5) {
 		c, directory := newTestCluster(t, seed), t.TempDir()
 		c.upgradeToLatest()

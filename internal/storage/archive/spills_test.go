@@ -34,6 +34,7 @@ func (c *testCluster) fillSpill(prefix string) {
 }
 
 func TestArchiveKeepsEverySpill(t *testing.T) {
+	t.Parallel()
 	c, directory := newTestCluster(t, 1), t.TempDir()
 	c.upgradeShards()
 	c.fillSpill("replayed")
@@ -76,6 +77,7 @@ func (spillRefusingSource) ReadSpill(context.Context, uint16, string) ([]byte, e
 }
 
 func TestSnapshotOfAGapIsNeverRestoredWithoutItsSpills(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c, directory := newTestCluster(t, 1), t.TempDir()
 		c.upgradeShards()
