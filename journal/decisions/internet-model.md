@@ -90,6 +90,7 @@ These are `sim WORKLOAD --scale 0.001 --seed N`. The runs of 360 s have a copy o
 | `internet.json`, 1, 900 s | 18.8% | 22.6% | 30.8% | 82.9% | 20.7% | 2.8% | 7.2 ms | 4.5 |
 | `internet.json`, 2, 360 s | 18.1% | 22.6% | 29.4% | 79.2% | 17.0% | 2.9% | 1.1 ms | 4.2 |
 | `internet-hard.json`, 2, 360 s | 4.5% | 11.0% | 21.8% | 58.4% | 17.5% | 3.4% | 1.6 ms | 3.8 |
+| `internet-hard.json`, 3, 360 s | 7.0% | 13.1% | 25.1% | 61.5% | 18.0% | 3.5% | 2.5 ms | 4.0 |
 
 The first run had one goroutine for the network, and shared its cores in its third minute, which is just above the limit on the lag. Its other minutes had at most 4.1 ms.
 Four more runs were discarded, because a test suite saturated their cores. The offload is below the peer share by the seeded bytes and by the buffers that seeks and exits discard.
@@ -108,7 +109,7 @@ On `internet.json`, viewers send 0.068 steady frames a second.
 
 ## Timing
 
-The controller takes a late message for a queue. While a compiler saturated the cores, the peer share on `internet-hard.json` fell from 12% to 1%, and was at 9% four minutes later.
+The controller takes a late message for a queue. While a test suite saturated the cores, the peer share on `internet-hard.json` fell from 12% to 1%, and was at 9% four minutes later.
 So the report has the lag between a message's simulated arrival and its read, and warns if its 95th percentile exceeds 7 ms in any minute, which is half of the controller's threshold.
 
 One goroutine simulated all flows at first. It was busy for 80% of the time at an offload of 19%, at about 0.5 µs for each event in place of the benchmark's 0.06, since hashing
@@ -124,7 +125,7 @@ The flow model now has a swarm for each title and rendition, draws `sim`'s profi
 | 30% of its uplink, and 30% of each pair's rate | 13% | 13% |
 | 80% of its uplink, and in all at most 30% of one pair's rate | 3.6% | −0.6% |
 | **80% of its uplink, and in all at most one pair's rate** | **15.6%** | **7.7%** |
-| `sim` | 18.8% | 4.5% |
+| `sim` | 18.8 and 18.1% | 4.5 and 7.0% |
 
 The rule was chosen with these two results in view, so their agreement is no independent check. It describes the one shared rate of 0.5.0, and must go when each pair has its own.
 

@@ -10,7 +10,7 @@ import (
 
 // The expected values are the offloads of sim, from journal/decisions/internet-model.md.
 func TestOffloadOnANetworkIsNearThatOfSim(t *testing.T) {
-	for name, expected := range map[string]float64{"internet": 0.19, "internet-hard": 0.04} {
+	for name, expected := range map[string]float64{"internet": 0.185, "internet-hard": 0.057} {
 		offload, _ := computeShares(loadScaled(name), Options{})
 		t.Logf("%s: %.3f", name, offload)
 		if math.Abs(offload-expected) > MaxErrorPoints/100.0 {
