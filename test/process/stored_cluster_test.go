@@ -19,6 +19,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/ledger"
+	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -80,14 +81,7 @@ func copyPaths(t *testing.T, destination string, source fs.FS, paths ...string) 
 	t.Helper()
 	for _, root := range paths {
 		testutil.RequireNoError(t, os.RemoveAll(filepath.Join(destination, root)))
-		testutil.RequireNoError(t, fs.WalkDir(source, root, func(path string, entry fs.DirEntry, err error) error {
-			if err != nil || entry.IsDir() {
-				return err
-			}
-			data, err := fs.ReadFile(source, path)
-			target := filepath.Join(destination, path)
-			return errors.Join(err, os.MkdirAll(filepath.Dir(target), 0o700), os.WriteFile(target, data, 0o600))
-		}))
+		testutil.RequireNoError(t, clustertest.CopyFiles(destination, source, root))
 	}
 }
 
