@@ -305,3 +305,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K296: A chargeback was replayed before a correction that had already been collected](K296-charge-precedes-a-collected-correction.md)
 - [K297: After a chargeback, later earnings paid for an earlier spend in the replay](K297-earnings-pay-for-an-earlier-spend.md)
 - [K298: a native pair waited for its timeout if the other end closed before the channel opened](K298-closed-before-the-channel-opens.md)
+- [K299: each pause of the brokers shortened the redemption window by up to 1.5 s](K299-pause-counts-towards-a-window.md)

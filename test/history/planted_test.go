@@ -73,7 +73,7 @@ var plantedBugs = []struct {
 	}, []string{"one-way", "split"}},
 	{planted.Bug{
 		Name: "pause counts towards expiry", File: "broker/settlement/settlement.go",
-		Original: "min(now.Sub(s.lastTick), maxTickElapsed)", Replacement: "now.Sub(s.lastTick)",
+		Original: "if work.elapsed > maxTickElapsed {", Replacement: "if false {",
 	}, []string{"pause-all"}},
 	{planted.Bug{
 		Name: "stopping server does not drain", File: "base/httpserver/drain.go",

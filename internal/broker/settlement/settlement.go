@@ -27,9 +27,10 @@ const (
 	settlementLead = 4 * time.Millisecond
 	// tickInterval is the resolution of serving time.
 	tickInterval = time.Second
-	// maxTickElapsed keeps the time for which a process was paused, and so not
-	// serving, from counting towards a seal.
-	maxTickElapsed = tickInterval + Interval
+	// A tick that is later than maxTickElapsed follows a pause of the process, and nothing shows for how much
+	// of that time the shard has served. So it counts as pausedTickElapsed, which is the least that logs a tick.
+	maxTickElapsed    = tickInterval + Interval
+	pausedTickElapsed = time.Nanosecond
 )
 
 // A settlement message must fit a request; otherwise this does not compile.
@@ -134,7 +135,10 @@ func (s *Settler) runRound(tickDue bool) {
 }
 
 func (s *settlementSource) takeMaintenance(now time.Time) Maintenance {
-	work := Maintenance{elapsed: min(now.Sub(s.lastTick), maxTickElapsed)}
+	work := Maintenance{elapsed: now.Sub(s.lastTick)}
+	if work.elapsed > maxTickElapsed {
+		work.elapsed = pausedTickElapsed
+	}
 	s.lastTick = now
 	for destination := range s.streams {
 		if stream := &s.streams[destination]; stream.unrecorded {

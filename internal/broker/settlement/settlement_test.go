@@ -28,7 +28,8 @@ func TestTicksCountOnlyServingTimeAndCarryOnlyCurrentAcknowledgements(t *testing
 		shards[0].SetServing(true)
 		testutil.RequireEqual(t, "time of a new leader", tickAfter(time.Hour).elapsed, 0)
 		testutil.RequireEqual(t, "time of a leader", tickAfter(tickInterval).elapsed, tickInterval)
-		testutil.RequireEqual(t, "time after a pause", tickAfter(time.Hour).elapsed, maxTickElapsed)
+		testutil.RequireEqual(t, "time of a late tick", tickAfter(maxTickElapsed).elapsed, maxTickElapsed)
+		testutil.RequireEqual(t, "time after a pause", tickAfter(time.Hour).elapsed, pausedTickElapsed)
 
 		replies := []router.Reply{{Tag: shards[0].GetServingChanges()<<32 | 1, Message: protocol.AppendMessage(nil, 1, &op.Outcome{Number: 5})}}
 		settler.HandleReplies(replies)
