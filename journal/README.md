@@ -144,6 +144,7 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [Review of the changes to payments, settings, players and billing](decisions/review-of-payments-and-players.md)
 - [Review of the restores, the import and the writer IDs](decisions/review-of-restores.md)
 - [Checking the promises of 0.6.0](decisions/promise-check-0.6.md)
+- [CI on separate cores](decisions/ci-lanes.md)
 
 ## Load tests and past figures
 
