@@ -41,11 +41,12 @@ build_executables() {
 }
 
 build_planted_executables() {
-	go test -count=1 ./test/history -run 'TestPlantedBugsAreCaught|TestRegistersHoldUnderFaults' -planted 1 -build-only -parallel 12
+	go test -count=1 -timeout 60m ./test/history -run 'TestPlantedBugsAreCaught|TestRegistersHoldUnderFaults' \
+		-planted 1 -build-only -parallel $((2 + $(nproc) / 3))
 }
 
 build_minting_executables() {
-	go test -count=1 ./test/minting -run TestEachBarrierAloneStopsMinting -build-only
+	go test -count=1 -timeout 60m ./test/minting -run TestEachBarrierAloneStopsMinting -build-only
 }
 
 lint_go() {
