@@ -111,7 +111,9 @@ func (r *restoreRun) repeatOperation(o Operation) *Attempt {
 func (r *restoreRun) findChainsWithLostClose(operations []*Operation) map[payword.ChainID]bool {
 	chains := map[payword.ChainID]bool{}
 	addClose := func(chain payword.ChainID, earliest time.Duration) {
-		if max(earliest, r.backupTimes[chain.PayeeShard]) < r.endTimes[chain.PayerShard] {
+		// Within one shard, the close and the settlement are one entry.
+		spansShards := chain.PayerShard != chain.PayeeShard
+		if spansShards && max(earliest, r.backupTimes[chain.PayeeShard]) < r.endTimes[chain.PayerShard] {
 			chains[chain] = true
 		}
 	}
