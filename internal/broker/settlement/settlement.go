@@ -129,7 +129,11 @@ func (s *Settler) runRound(tickDue bool) {
 			s.sendLocked(from.ID, uint16(destination))
 		}
 		if tickDue && source.streams != nil && now.After(source.lastTick) {
-			s.enqueue(from.ID, source.takeMaintenance(now))
+			work := source.takeMaintenance(now)
+			if work.elapsed == pausedTickElapsed {
+				s.logger.Warn("tick is late and adds no serving time, which delays seals", "shard", from.ID)
+			}
+			s.enqueue(from.ID, work)
 		}
 	}
 }
