@@ -73,7 +73,7 @@ simulate_seeds() {
 # The planted bugs of the tests that run in virtual time.
 test_planted_bugs() {
 	run_go_test ./test/simulation -run Planted -planted 2000
-	run_go_test ./test/payments -run Planted -planted 24
+	run_go_test ./test/payments -run Planted -planted 480
 	run_go_test ./test/planted -planted-rollbacks 8
 }
 

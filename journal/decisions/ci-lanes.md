@@ -25,4 +25,6 @@ The tests of releases 0.2.0 and 0.3.0 now start from directories that those bina
 
 - A trial at a load average of up to 215 took 1,193 s, and one web test got no bytes from peers. That test passed three times on a quieter host, and its cause was not established.
 - The trials found two faults of the product that were older than this change, [K298](../bugs/K298-closed-before-the-channel-opens.md) and [K299](../bugs/K299-pause-counts-towards-a-window.md).
+- With 24 seeds, `test/payments` once missed one of its planted bugs. That bug failed 9 of 96 seeds, and scheduling is not seeded, so about one run in ten would miss it.
+  The search now continues in batches until the bug shows, for up to 480 seeds, as the other searches for planted bugs do.
 - The expected failures of K17 and K174 depended on timing. They are now plain assertions of their goals, so those long tests fail until the goals are met.

@@ -14,7 +14,14 @@ var plantedSeedCount = flag.Int("planted", 0, "run TestPlantedBugsAreCaught with
 // compiles the package once for each bug, so it runs only on request.
 func TestPlantedBugsAreCaught(t *testing.T) {
 	if *plantedSeedCount == 0 {
-		t.Skip("enable with -planted 24")
+		t.Skip("enable with -planted 480")
+	}
+	// Only about one seed in ten shows the rarest bug, and the scheduler decides which. So the search continues in batches.
+	const batchSize = 24
+	var batches [][]string
+	for first := 0; first < *plantedSeedCount; first += batchSize {
+		count := min(batchSize, *plantedSeedCount-first)
+		batches = append(batches, []string{".", "-run", "TestRandomFaults", "-seed", fmt.Sprint(first), "-seeds", fmt.Sprint(count)})
 	}
 	const loss, spentCondition = "../client/loss.go", "if hasIndex && code == CodeAlreadyFinal && !claim.isStored {"
 	for _, bug := range []struct{ name, invariant, file, original, replacement string }{
@@ -28,8 +35,8 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		{"a forgotten name starts a session", invariantOpen, "ledger/clientsession.go", "if nameTime < limits.forgotten {", "if false {"},
 	} {
 		t.Run(bug.name, func(t *testing.T) {
-			planted.RequireCaught(t, planted.Bug{Name: bug.name, File: bug.file, Original: bug.original, Replacement: bug.replacement},
-				fmt.Sprintf("violation of %q.*", bug.invariant), ".", "-run", "TestRandomFaults", "-seeds", fmt.Sprint(*plantedSeedCount))
+			planted.RequireCaughtByAny(t, planted.Bug{Name: bug.name, File: bug.file, Original: bug.original, Replacement: bug.replacement},
+				fmt.Sprintf("violation of %q.*", bug.invariant), batches)
 		})
 	}
 }

@@ -3,6 +3,7 @@ package planted
 import (
 	"os/exec"
 	"regexp"
+	"slices"
 	"testing"
 )
 
@@ -10,11 +11,21 @@ import (
 // the output matches failurePattern, so that neither a build error nor another failure counts.
 func RequireCaught(t testing.TB, bug Bug, failurePattern string, arguments ...string) {
 	t.Helper()
-	arguments = append([]string{"test", "-vet=off", "-overlay", WriteOverlay(t, bug)}, arguments...)
-	output, _ := exec.CommandContext(t.Context(), "go", arguments...).CombinedOutput() // The output says why it failed.
-	failure := regexp.MustCompile(failurePattern).Find(output)
-	if failure == nil {
-		t.Fatalf("go %v did not catch the bug %q:\n%s", arguments, bug.Name, output)
+	RequireCaughtByAny(t, bug, failurePattern, [][]string{arguments})
+}
+
+// RequireCaughtByAny is RequireCaught for several lists of arguments. It stops at the first that catches bug.
+func RequireCaughtByAny(t testing.TB, bug Bug, failurePattern string, argumentLists [][]string) {
+	t.Helper()
+	commonArguments := []string{"test", "-vet=off", "-overlay", WriteOverlay(t, bug)}
+	var output []byte
+	for _, arguments := range argumentLists {
+		command := exec.CommandContext(t.Context(), "go", slices.Concat(commonArguments, arguments)...)
+		output, _ = command.CombinedOutput() // The output says why it failed.
+		if failure := regexp.MustCompile(failurePattern).Find(output); failure != nil {
+			t.Logf("%s", failure)
+			return
+		}
 	}
-	t.Logf("%s", failure)
+	t.Fatalf("go test with %v did not catch the bug %q; its last output is:\n%s", argumentLists, bug.Name, output)
 }
