@@ -14,8 +14,16 @@ linters:
       # The rules of base, config and rpc also keep admin and the ledger out of a gateway's indirect imports.
       rules:
         base:
+          files: ["**/internal/base/**", "!$test"]
           list-mode: lax
-          files: ["**/internal/base/**", "**/internal/ledger/op/**", "**/payword/*.go", "**/protocol/*.go", "**/manifest/**", "**/client/*.go", "!$test"]
+          allow:
+            - github.com/novellastream/chunkpay/internal/base
+          deny:
+            - pkg: github.com/novellastream/chunkpay/
+              desc: base knows nothing of the product
+        encodings:
+          list-mode: lax
+          files: ["**/internal/api/**", "**/internal/ledger/op/**", "**/payword/*.go", "**/protocol/*.go", "**/manifest/**", "**/client/*.go", "!$test"]
           allow:
             - github.com/novellastream/chunkpay/internal/base
             - github.com/novellastream/chunkpay/internal/viewer/loadhooks
@@ -67,6 +75,7 @@ linters:
           list-mode: lax
           files: ["**/internal/admin/**", "!$test"]
           allow:
+            - github.com/novellastream/chunkpay/internal/api
             - github.com/novellastream/chunkpay/internal/base
             - github.com/novellastream/chunkpay/internal/config
             - github.com/novellastream/chunkpay/internal/rpc
@@ -91,20 +100,50 @@ linters:
           list-mode: lax
           files: ["**/internal/gateway/**", "!$test"]
           allow:
+            - github.com/novellastream/chunkpay/internal/api
             - github.com/novellastream/chunkpay/internal/base
             - github.com/novellastream/chunkpay/internal/config
             - github.com/novellastream/chunkpay/internal/rpc
             - github.com/novellastream/chunkpay/internal/gateway
           deny: *other-internal-packages
-        viewer:
+        peer:
           list-mode: lax
-          files: ["**/internal/viewer/**", "**/internal/media/**", "**/peer/**", "**/mobile/*.go", "!$test"]
+          files: ["**/internal/viewer/**", "**/peer/**", "!$test"]
           allow:
+            - github.com/novellastream/chunkpay/internal/base
+            - github.com/novellastream/chunkpay/internal/viewer
+          deny: *other-internal-packages
+        viewer:
+          files: ["**/internal/viewer/**", "!$test"]
+          deny:
+            - pkg: github.com/novellastream/chunkpay/peer
+              desc: internal/viewer holds the libraries below peer
+        applications:
+          list-mode: lax
+          files: ["**/internal/watch/**", "**/internal/media/**", "**/mobile/*.go", "!$test"]
+          allow:
+            - github.com/novellastream/chunkpay/internal/api
             - github.com/novellastream/chunkpay/internal/base
             - github.com/novellastream/chunkpay/internal/config
             - github.com/novellastream/chunkpay/internal/media
-            - github.com/novellastream/chunkpay/internal/viewer
+            - github.com/novellastream/chunkpay/internal/watch
           deny: *other-internal-packages
+        cluster:
+          list-mode: lax
+          files: ["**/internal/cluster/**", "!$test"]
+          allow:
+            - github.com/novellastream/chunkpay/internal/admin
+            - github.com/novellastream/chunkpay/internal/base
+            - github.com/novellastream/chunkpay/internal/broker
+            - github.com/novellastream/chunkpay/internal/cluster
+            - github.com/novellastream/chunkpay/internal/config
+            - github.com/novellastream/chunkpay/internal/rpc
+          deny: *other-internal-packages
+        commands:
+          files: ["**/cmd/chunkpay/init.go", "**/cmd/chunkpay/up.go"]
+          deny:
+            - pkg: github.com/novellastream/chunkpay/internal/load
+              desc: a cluster runs without the load drivers
         pipeline:
           files: ["**/internal/broker/pipeline/**", "!$test"]
           deny:

@@ -36,8 +36,8 @@ compile_tests() {
 
 # Builds chunkpay with and without the race detector, and the previous release.
 build_executables() {
-	go test -count=1 ./internal/load/cluster/clustertest
-	go test -race -count=1 ./internal/load/cluster/clustertest
+	go test -count=1 ./internal/cluster/clustertest
+	go test -race -count=1 ./internal/cluster/clustertest
 }
 
 build_planted_executables() {

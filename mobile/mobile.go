@@ -22,7 +22,7 @@ import (
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/base/httpserver"
 	"github.com/novellastream/chunkpay/internal/base/localpath"
-	"github.com/novellastream/chunkpay/internal/viewer/watch"
+	"github.com/novellastream/chunkpay/internal/watch"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/peer"

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/viewer/watch"
+	"github.com/novellastream/chunkpay/internal/watch"
 	"github.com/novellastream/chunkpay/peer"
 	"github.com/novellastream/chunkpay/peer/webrtc"
 )

@@ -9,7 +9,7 @@ import (
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
-	"github.com/novellastream/chunkpay/internal/viewer/watch"
+	"github.com/novellastream/chunkpay/internal/watch"
 )
 
 // newViewerConfig returns the client configuration of an account, with a wallet

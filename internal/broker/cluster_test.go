@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/novellastream/chunkpay/internal/cluster"
+	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/load/cluster"
-	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/load/ledgerbench"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"

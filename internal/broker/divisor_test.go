@@ -3,7 +3,7 @@ package broker_test
 import (
 	"testing"
 
-	"github.com/novellastream/chunkpay/internal/load/cluster"
+	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
 	"github.com/novellastream/chunkpay/internal/rpc/pacing"
 	"github.com/novellastream/chunkpay/internal/rpc/router"

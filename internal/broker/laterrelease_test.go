@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
-	"github.com/novellastream/chunkpay/internal/load/cluster"
+	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"

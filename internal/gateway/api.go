@@ -5,8 +5,8 @@ import (
 	"encoding/json"
 	"net/http"
 
+	"github.com/novellastream/chunkpay/internal/api/httpjson"
 	"github.com/novellastream/chunkpay/internal/base/codec"
-	"github.com/novellastream/chunkpay/internal/base/httpjson"
 	"github.com/novellastream/chunkpay/internal/gateway/conn"
 	"github.com/novellastream/chunkpay/internal/gateway/hub"
 	"github.com/novellastream/chunkpay/internal/gateway/readiness"

@@ -8,7 +8,8 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/base/httpjson"
+	"github.com/novellastream/chunkpay/internal/api/httpjson"
+	"github.com/novellastream/chunkpay/internal/api/idempotent"
 	"github.com/novellastream/chunkpay/internal/base/retry"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/gateway/budget"
@@ -88,7 +89,7 @@ func (s *Server) serveStatement(writer http.ResponseWriter, request *http.Reques
 	if refusal != nil {
 		return refusal
 	}
-	statement, refusal := retry.DoRequest(request.Context(), statementRetries, func() (json.RawMessage, *protocol.Error) {
+	statement, refusal := idempotent.Do(request.Context(), statementRetries, func() (json.RawMessage, *protocol.Error) {
 		return callBroker[json.RawMessage](request.Context(), s, rand.Perm, wire.MethodReadStatement, wire.StatementQuery{Account: verified.Account, DayCount: dayCount})
 	})
 	if refusal == nil {

@@ -12,7 +12,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
+	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
 )
 
 // shell runs commands against one cluster directory.

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
-	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
+	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
 )
 
 func TestBinaryHasTheVersionOfTheOtherArtifacts(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/load/cluster"
 )
 
 func TestHostSupervisesItsProcessesOnOnePort(t *testing.T) {

@@ -27,8 +27,8 @@ import (
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/load/cluster"
 	"github.com/novellastream/chunkpay/internal/media/publish/publishtest"
 	"github.com/novellastream/chunkpay/protocol"
 )

@@ -12,8 +12,8 @@ import (
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/broker"
+	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/load/cluster"
 )
 
 type nodes = []config.Identity

@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/config/auth"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
-	"github.com/novellastream/chunkpay/internal/load/cluster"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"

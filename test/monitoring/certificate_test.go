@@ -10,10 +10,10 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin/health"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/cluster"
+	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/keystore"
-	"github.com/novellastream/chunkpay/internal/load/cluster"
-	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
 )
 
 func TestCertificateThatExpiresTomorrowIsReported(t *testing.T) {

@@ -15,8 +15,8 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/storage/archive"
 	"github.com/novellastream/chunkpay/payword"
 )

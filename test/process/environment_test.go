@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
-	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
+	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
 )
 
 func TestBenchmarksLeaveTheClusterOfTheEnvironmentAlone(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
-	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
+	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
 )
 
 // hostFunctions replaces ssh and systemd. Each host has its /var/lib in a directory, and localHosts runs its service.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
-	"github.com/novellastream/chunkpay/internal/viewer/watch"
+	"github.com/novellastream/chunkpay/internal/watch"
 	"github.com/novellastream/chunkpay/payword"
 )
 

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
-	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
+	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/peer/seed"

@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/load/cluster"
 )
 
 // A pause stands for a host that gives the leader no processor time while its service is being stopped.

@@ -17,8 +17,8 @@ import (
 	"github.com/shirou/gopsutil/v4/process"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
-	"github.com/novellastream/chunkpay/internal/load/cluster"
-	"github.com/novellastream/chunkpay/internal/load/cluster/clustertest"
+	"github.com/novellastream/chunkpay/internal/cluster"
+	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"

@@ -1,5 +1,5 @@
 // A player joins the ranges that it gets, so the server of unsigned playlists could compose any video if it chose them
-// freely. internal/viewer/watch/ranges.go has the same rule.
+// freely. internal/watch/ranges.go has the same rule.
 import { describeUri } from "./errors.js";
 import type { Chunk, Manifest } from "./manifest.js";
 import { formatRange, type HttpRequest, type HttpResponse, isSuccess, parseRange } from "./player.js";

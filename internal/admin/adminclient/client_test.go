@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
-	"github.com/novellastream/chunkpay/internal/base/httpjson"
+	"github.com/novellastream/chunkpay/internal/api/httpjson"
 	"github.com/novellastream/chunkpay/protocol"
 )
 

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/admin"
-	"github.com/novellastream/chunkpay/internal/base/httpjson"
+	"github.com/novellastream/chunkpay/internal/api/httpjson"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 )
 

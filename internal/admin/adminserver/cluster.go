@@ -6,7 +6,7 @@ import (
 	"strconv"
 
 	"github.com/novellastream/chunkpay/internal/admin"
-	"github.com/novellastream/chunkpay/internal/base/httpjson"
+	"github.com/novellastream/chunkpay/internal/api/httpjson"
 	"github.com/novellastream/chunkpay/protocol"
 )
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/api/idempotent"
 	"github.com/novellastream/chunkpay/internal/base/retry"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
@@ -21,7 +22,7 @@ const (
 // so that a change of leader fails no request. If it times out after any attempt
 // has ended as protocol.CodeUnknown, the failure has that code.
 func retryUntilFinal[Result any](ctx context.Context, attempt func() (Result, *protocol.Error)) (Result, *protocol.Error) {
-	return retry.DoRequest(ctx, retry.Policy{InitialDelay: ledgerRetryDelay, MaxDelay: ledgerRetryDelay, Timeout: ledgerRetryTimeout}, attempt)
+	return idempotent.Do(ctx, retry.Policy{InitialDelay: ledgerRetryDelay, MaxDelay: ledgerRetryDelay, Timeout: ledgerRetryTimeout}, attempt)
 }
 
 // callUntilFinal repeats each of the idempotent requests until its reply is an

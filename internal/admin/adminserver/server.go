@@ -15,7 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/novellastream/chunkpay/internal/admin"
-	"github.com/novellastream/chunkpay/internal/base/httpjson"
+	"github.com/novellastream/chunkpay/internal/api/httpjson"
 	"github.com/novellastream/chunkpay/internal/base/httpserver"
 	"github.com/novellastream/chunkpay/internal/base/logwriter"
 	"github.com/novellastream/chunkpay/internal/base/sys/filelimit"

@@ -3,7 +3,7 @@ package adminserver
 import (
 	"net/http"
 
-	"github.com/novellastream/chunkpay/internal/base/httpjson"
+	"github.com/novellastream/chunkpay/internal/api/httpjson"
 )
 
 // serveTargets lists the hosts of the gateway pool in the format of Prometheus's

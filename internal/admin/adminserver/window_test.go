@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/api/idempotent"
 	"github.com/novellastream/chunkpay/internal/base/retry"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
@@ -60,7 +61,7 @@ func runImport(t *testing.T, server *Server) {
 	var callers sync.WaitGroup
 	for range 6 {
 		callers.Go(func() {
-			replies, failure := retry.DoRequest(t.Context(), retry.Policy{InitialDelay: time.Second / 5, MaxDelay: time.Second / 2, Timeout: 30 * time.Second},
+			replies, failure := idempotent.Do(t.Context(), retry.Policy{InitialDelay: time.Second / 5, MaxDelay: time.Second / 2, Timeout: 30 * time.Second},
 				func() ([]protocol.RawMessage, *protocol.Error) { return server.callUntilFinal(t.Context(), requests) })
 			if failure != nil {
 				t.Errorf("callUntilFinal returned %v, expected replies", failure)

@@ -10,8 +10,8 @@ import (
 	"slices"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/api/httpjson"
 	"github.com/novellastream/chunkpay/internal/base/codec"
-	"github.com/novellastream/chunkpay/internal/base/httpjson"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"

@@ -9,11 +9,16 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/retry"
-	"github.com/novellastream/chunkpay/protocol"
 )
 
+type retryAfterError time.Duration
+
+func (retryAfterError) Error() string { return "overloaded" }
+
+func (e retryAfterError) RetryAfter() time.Duration { return time.Duration(e) }
+
 func TestDoEndsWithTheLastError(t *testing.T) {
-	overloaded := &protocol.Error{Reason: protocol.CodeOverloaded, RetryAfterMillis: 4000}
+	overloaded := retryAfterError(4 * time.Second)
 	for name, testCase := range map[string]struct {
 		policy                 retry.Policy
 		returned, expected     error
@@ -41,18 +46,5 @@ func TestDoEndsWithTheLastError(t *testing.T) {
 				t.Errorf("%s: Do = %v after %d attempts and %v, expected %+v", name, err, count, elapsed, testCase)
 			}
 		})
-	}
-}
-
-func TestDoRequestRemembersAnUnknownOutcome(t *testing.T) {
-	for last, expected := range map[protocol.Code]protocol.Code{protocol.CodeUnavailable: protocol.CodeUnknown, protocol.CodeConflict: protocol.CodeConflict} {
-		code := protocol.CodeUnknown
-		_, failure := retry.DoRequest(t.Context(), retry.Policy{Timeout: retry.NoTimeout, MaxAttempts: 3}, func() (int, *protocol.Error) {
-			defer func() { code = last }()
-			return 0, protocol.NewError(code)
-		})
-		if failure.Reason != expected {
-			t.Errorf("code after unknown and %v is %v, expected %v", last, failure.Reason, expected)
-		}
 	}
 }

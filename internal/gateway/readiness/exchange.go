@@ -13,7 +13,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/base/httpjson"
+	"github.com/novellastream/chunkpay/internal/api/httpjson"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/protocol"
 )

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/api/idempotent"
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/base/retry"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
@@ -83,7 +84,7 @@ func newWorker(b *benchmark, network *mtls.Network, index, workerCount int) *wor
 func (w *worker) startSessions(ctx context.Context) error {
 	for pending := range slices.Chunk(slices.Clone(w.idle), sessionsPerCall) {
 		policy := retry.Policy{InitialDelay: minRetryDelay, MaxDelay: minRetryDelay, Timeout: drainTimeout}
-		if _, failure := retry.DoRequest(ctx, policy, func() (_ struct{}, failure *protocol.Error) {
+		if _, failure := idempotent.Do(ctx, policy, func() (_ struct{}, failure *protocol.Error) {
 			pending, failure = w.tryStartSessions(pending)
 			return struct{}{}, failure
 		}); failure != nil {

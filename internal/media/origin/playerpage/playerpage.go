@@ -19,7 +19,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/base/httpjson"
+	"github.com/novellastream/chunkpay/internal/api/httpjson"
 	"github.com/novellastream/chunkpay/internal/base/httpserver"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"

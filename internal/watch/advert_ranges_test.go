@@ -14,7 +14,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/media/playlist"
-	"github.com/novellastream/chunkpay/internal/viewer/watch"
+	"github.com/novellastream/chunkpay/internal/watch"
 )
 
 // newAdvertFixture returns the fixture of a stitcher that serves document, with the advert host at advertURL.

@@ -14,7 +14,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/media/playlist"
 	"github.com/novellastream/chunkpay/internal/media/publish"
 	"github.com/novellastream/chunkpay/internal/media/publish/publishtest"
-	"github.com/novellastream/chunkpay/internal/viewer/watch"
+	"github.com/novellastream/chunkpay/internal/watch"
 )
 
 const forgedBody = "forged by the CDN, and longer than a key"

@@ -15,7 +15,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/media/origin"
 	"github.com/novellastream/chunkpay/internal/media/publish/publishtest"
-	"github.com/novellastream/chunkpay/internal/viewer/watch"
+	"github.com/novellastream/chunkpay/internal/watch"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/payword"
 )

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/load/cluster"
 )
 
 // StartRestored is Start, followed by a backup, the loss of every disk and a restore.

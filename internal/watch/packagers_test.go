@@ -19,7 +19,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/media/playlist"
 	"github.com/novellastream/chunkpay/internal/media/publish"
 	"github.com/novellastream/chunkpay/internal/media/publish/publishtest"
-	"github.com/novellastream/chunkpay/internal/viewer/watch"
+	"github.com/novellastream/chunkpay/internal/watch"
 	"github.com/novellastream/chunkpay/manifest"
 )
 
@@ -97,7 +97,7 @@ var packagedForms = map[string]packagedForm{
 // findShakaPackager returns the binary that `npm ci` installs in web/.
 func findShakaPackager(t *testing.T) string {
 	name := "packager-" + strings.NewReplacer("darwin", "osx", "windows", "win", "amd64", "x64").Replace(runtime.GOOS+"-"+runtime.GOARCH)
-	return publishtest.RequireProgram(t, testutil.Must(filepath.Abs("../../../web/node_modules/shaka-packager/bin/"+name)))
+	return publishtest.RequireProgram(t, testutil.Must(filepath.Abs("../../web/node_modules/shaka-packager/bin/"+name)))
 }
 
 func (f packagedForm) run(t *testing.T, sourceDirectory, directory, cdnURL string) {

@@ -1,18 +1,20 @@
-package retry
+// Package idempotent repeats requests that the service applies at most once.
+package idempotent
 
 import (
 	"context"
 
+	"github.com/novellastream/chunkpay/internal/base/retry"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// DoRequest is Do for an idempotent request to the service, which it repeats while
+// Do is retry.Do for an idempotent request to the service, which it repeats while
 // its failure is retryable. If it gives up after any attempt has ended as
 // protocol.CodeUnknown, the failure has that code, since that attempt may have had an effect.
-func DoRequest[Result any](ctx context.Context, policy Policy, attempt func() (Result, *protocol.Error)) (Result, *protocol.Error) {
+func Do[Result any](ctx context.Context, policy retry.Policy, attempt func() (Result, *protocol.Error)) (Result, *protocol.Error) {
 	var failure *protocol.Error
 	outcomeUnknown := false
-	result, _ := Do(ctx, policy, func() (result Result, _ error) {
+	result, _ := retry.Do(ctx, policy, func() (result Result, _ error) {
 		if result, failure = attempt(); failure == nil || !failure.Reason.Retryable() {
 			return result, nil
 		}

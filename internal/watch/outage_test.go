@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/viewer/watch"
+	"github.com/novellastream/chunkpay/internal/watch"
 )
 
 func TestOutageDelaysResponsesButDoesNotFailThem(t *testing.T) {

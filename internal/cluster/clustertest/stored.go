@@ -13,9 +13,9 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/authority"
-	"github.com/novellastream/chunkpay/internal/load/cluster"
 )
 
 // UseStoredDirectory returns options with which the current binary starts on the cluster directory

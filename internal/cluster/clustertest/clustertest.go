@@ -14,7 +14,7 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"github.com/novellastream/chunkpay/internal/load/cluster"
+	"github.com/novellastream/chunkpay/internal/cluster"
 )
 
 var buildExecutable = sync.OnceValues(func() (string, error) {

@@ -19,7 +19,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/media/playlist"
 	"github.com/novellastream/chunkpay/internal/media/publish"
 	"github.com/novellastream/chunkpay/internal/media/publish/publishtest"
-	"github.com/novellastream/chunkpay/internal/viewer/watch"
+	"github.com/novellastream/chunkpay/internal/watch"
 )
 
 // readFiles returns the content of each file under directory, by its path.

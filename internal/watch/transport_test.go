@@ -13,7 +13,7 @@ import (
 	"github.com/pion/turn/v5"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
-	"github.com/novellastream/chunkpay/internal/viewer/watch"
+	"github.com/novellastream/chunkpay/internal/watch"
 	"github.com/novellastream/chunkpay/peer/webrtc"
 )
 
