@@ -3,6 +3,8 @@ package peer
 import (
 	"context"
 	"io"
+
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // TransportKind identifies a Transport. Each kind is one bit of the set that a
@@ -37,4 +39,13 @@ type Transport interface {
 	// Answer starts an attempt on the uploader's side. The caller sends answer
 	// and then calls accept, at most once.
 	Answer(ctx context.Context, offer []byte) (answer []byte, accept func() (Conn, error), err error)
+}
+
+// ReachabilityReporter is a Transport that learns which viewers can reach this one. The Peer
+// announces the result, and is then matched only with viewers to which it can connect.
+type ReachabilityReporter interface {
+	Transport
+	// Reachability returns the latest result, or the zero value while there is none. The Peer
+	// polls it with its mutex held, so it must not block. It may start a discovery in the background.
+	Reachability() protocol.Reachability
 }
