@@ -257,11 +257,12 @@ func (b *broker) newControlPlane(dataDirectory string, reportRouter *router.Rout
 	}); err != nil {
 		return nil, err
 	}
-	b.settings.GetOrder, b.settings.ReadSealRange = b.control.GetRolloutOrder, b.control.ReadSealRange
+	backend := b.control.NewAdminBackend()
+	b.settings.GetOrder, b.settings.ReadSealRange = backend.GetRolloutOrder, backend.ReadSealRange
 	registry := b.newRegistry()
 	registry.MustRegister(b.tracker.Collectors()...)
 	return adminserver.New(adminserver.Options{
-		Cluster: b.cluster, Router: b.router, Verifier: b.adminVerifier, Backend: b.control, Logger: b.logger, LogOutput: b.logOutput,
+		Cluster: b.cluster, Router: b.router, Verifier: b.adminVerifier, Backend: backend, Logger: b.logger, LogOutput: b.logOutput,
 		Metrics: &utilization.Gatherer{Processes: registry, CoreCount: availableCoreCount, DataDirectory: dataDirectory},
 	})
 }

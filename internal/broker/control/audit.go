@@ -28,14 +28,20 @@ type auditRound struct {
 	comparedCount int
 }
 
+// auditor checks that the shards balance, and that their replicas are identical.
+type auditor struct {
+	shards  []*shardstate.Shard
+	members *memberDirectory
+}
+
 // RunAudit implements adminserver.Backend. Shards cannot be read at one instant, so
 // ledger.Audit needs two rounds, the second starting after the first has ended.
-func (c *Service) RunAudit(ctx context.Context) (*admin.Audit, *protocol.Error) {
-	first, failure := c.readCounterpartReports(ctx)
+func (a *auditor) RunAudit(ctx context.Context) (*admin.Audit, *protocol.Error) {
+	first, failure := a.readCounterpartReports(ctx)
 	if failure != nil {
 		return nil, failure
 	}
-	second, failure := c.runAuditRound(ctx)
+	second, failure := a.runAuditRound(ctx)
 	if failure != nil {
 		return nil, failure
 	}
@@ -46,18 +52,20 @@ func (c *Service) RunAudit(ctx context.Context) (*admin.Audit, *protocol.Error) 
 }
 
 // readCounterpartReports is the first round, which needs neither hashes nor accounts.
-func (c *Service) readCounterpartReports(ctx context.Context) ([]ledger.Report, *protocol.Error) {
-	reports, failures := make([]ledger.Report, len(c.Shards)), make([]*protocol.Error, len(c.Shards))
+func (a *auditor) readCounterpartReports(ctx context.Context) ([]ledger.Report, *protocol.Error) {
+	reports, failures := make([]ledger.Report, len(a.shards)), make([]*protocol.Error, len(a.shards))
 	var reads sync.WaitGroup
-	for _, s := range c.Shards {
-		reads.Go(func() { reports[s.ID], failures[s.ID] = queryLeader(ctx, c, s.ID, reportCounterpartsMethod, s.ID) })
+	for _, s := range a.shards {
+		reads.Go(func() {
+			reports[s.ID], failures[s.ID] = queryLeader(ctx, a.members, s.ID, reportCounterpartsMethod, s.ID)
+		})
 	}
 	reads.Wait()
 	return reports, cmp.Or(failures...)
 }
 
 var reportCounterpartsMethod = defineControlMethod("ReportPeers", func(_ context.Context, c *Service, shard uint16) wire.ControlAnswer[ledger.Report] {
-	return readSnapshot(c, shard, func(snapshot *ledger.Snapshot) (ledger.Report, *protocol.Error) {
+	return readSnapshot(c.local, shard, func(snapshot *ledger.Snapshot) (ledger.Report, *protocol.Error) {
 		return snapshot.ReportCounterparts(), nil
 	})
 })
@@ -71,7 +79,7 @@ var commitCheckpointsMethod = defineControlMethod("CommitCheckpoints", func(_ co
 		if s.IsServing() {
 			proposals.Add(1)
 			c.Node.Propose(replica.GroupID(s.ID), replica.Proposal{
-				Data: s.BuildCheckpointEntry(c.readPlausibleTime(s)), Context: &indexes[s.ID], Done: func(error) { proposals.Done() },
+				Data: s.BuildCheckpointEntry(c.time.readPlausibleTime(s)), Context: &indexes[s.ID], Done: func(error) { proposals.Done() },
 			})
 		}
 	}
@@ -94,10 +102,10 @@ var readCheckpointsMethod = defineControlMethod("ReadCheckpoints", func(ctx cont
 	return checkpoints
 })
 
-func (c *Service) runAuditRound(ctx context.Context) (*auditRound, *protocol.Error) {
-	indexes := make([]uint64, len(c.Shards))
+func (a *auditor) runAuditRound(ctx context.Context) (*auditRound, *protocol.Error) {
+	indexes := make([]uint64, len(a.shards))
 	var reachable []config.Node
-	for _, answer := range commitCheckpointsMethod.callEach(ctx, c, c.listMembers(), struct{}{}) {
+	for _, answer := range commitCheckpointsMethod.callEach(ctx, a.members, a.members.listMembers(), struct{}{}) {
 		if answer.err == nil && len(answer.result) == len(indexes) {
 			reachable = append(reachable, answer.node)
 			for shard, index := range answer.result {
@@ -110,7 +118,7 @@ func (c *Service) runAuditRound(ctx context.Context) (*auditRound, *protocol.Err
 			return nil, protocol.Errorf(protocol.CodeUnavailable, "shard %d has no serving leader", shard)
 		}
 	}
-	return compareCheckpoints(readCheckpointsMethod.callEach(ctx, c, reachable, indexes), len(indexes))
+	return compareCheckpoints(readCheckpointsMethod.callEach(ctx, a.members, reachable, indexes), len(indexes))
 }
 
 func compareCheckpoints(answers []controlAnswer[[]*shardstate.Checkpoint], shardCount int) (*auditRound, *protocol.Error) {

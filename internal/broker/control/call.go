@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/config"
-	"github.com/novellastream/chunkpay/internal/replica"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -83,13 +82,13 @@ type controlAnswer[Result any] struct {
 }
 
 // callEach calls m on nodes, concurrently.
-func (m controlMethod[Argument, Result]) callEach(ctx context.Context, c *Service, nodes []config.Node, argument Argument) []controlAnswer[Result] {
+func (m controlMethod[Argument, Result]) callEach(ctx context.Context, d *memberDirectory, nodes []config.Node, argument Argument) []controlAnswer[Result] {
 	answers := make([]controlAnswer[Result], len(nodes))
 	var calls sync.WaitGroup
 	for index, node := range nodes {
 		calls.Go(func() {
 			answers[index].node = node
-			answers[index].result, answers[index].err = m.callNode(ctx, c, node, argument)
+			answers[index].result, answers[index].err = m.callNode(ctx, d, node, argument)
 		})
 	}
 	calls.Wait()
@@ -97,10 +96,10 @@ func (m controlMethod[Argument, Result]) callEach(ctx context.Context, c *Servic
 }
 
 // callBroker calls m on the broker with id. A failure to reach it has failureCode.
-func (m controlMethod[Argument, Result]) callBroker(ctx context.Context, c *Service, id uint16, argument Argument, failureCode protocol.Code) (result Result, _ *protocol.Error) {
-	for _, node := range c.Settings.ListBrokers() {
+func (m controlMethod[Argument, Result]) callBroker(ctx context.Context, d *memberDirectory, id uint16, argument Argument, failureCode protocol.Code) (result Result, _ *protocol.Error) {
+	for _, node := range d.settings.ListBrokers() {
 		if node.ID == id {
-			result, err := m.callNode(ctx, c, node, argument)
+			result, err := m.callNode(ctx, d, node, argument)
 			if err != nil {
 				return result, protocol.Errorf(failureCode, "%s on broker %d: %v", m.name, id, err)
 			}
@@ -110,25 +109,20 @@ func (m controlMethod[Argument, Result]) callBroker(ctx context.Context, c *Serv
 	return result, protocol.Errorf(protocol.CodeUnavailable, "%s: the shard has no known leader", m.name)
 }
 
-func (m controlMethod[Argument, Result]) callNode(ctx context.Context, c *Service, node config.Node, argument Argument) (result Result, err error) {
+func (m controlMethod[Argument, Result]) callNode(ctx context.Context, d *memberDirectory, node config.Node, argument Argument) (result Result, err error) {
 	ctx, cancel := context.WithTimeout(ctx, controlTimeout)
 	defer cancel()
-	err = c.Network.CallBroker(ctx, node, m.name, argument, &result)
+	err = d.network.CallBroker(ctx, node, m.name, argument, &result)
 	return result, err
 }
 
 // queryLeader calls method, which changes nothing, on the leader of shard.
 func queryLeader[Argument, Result any](
-	ctx context.Context, c *Service, shard uint16, method controlMethod[Argument, wire.ControlAnswer[Result]], argument Argument,
+	ctx context.Context, d *memberDirectory, shard uint16, method controlMethod[Argument, wire.ControlAnswer[Result]], argument Argument,
 ) (Result, *protocol.Error) {
-	answer, failure := method.callBroker(ctx, c, c.getLeader(shard), argument, protocol.CodeUnavailable)
+	answer, failure := method.callBroker(ctx, d, d.getLeader(shard), argument, protocol.CodeUnavailable)
 	if failure != nil {
 		return answer.Result, failure
 	}
 	return answer.Result, answer.Failure
-}
-
-// getLeader returns the ID of the broker that serves shard, or 0.
-func (c *Service) getLeader(shard uint16) uint16 {
-	return uint16(c.Node.Leader(replica.GroupID(shard)))
 }

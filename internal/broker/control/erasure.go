@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"log/slog"
 	"math"
 	"os"
 	"path/filepath"
@@ -13,6 +14,8 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/durable"
 	"github.com/novellastream/chunkpay/internal/base/sleep"
+	"github.com/novellastream/chunkpay/internal/broker/shardstate"
+	"github.com/novellastream/chunkpay/internal/replica"
 )
 
 const (
@@ -54,8 +57,19 @@ func (e *erasureProgress) load(dataDirectory string, shardCount int) {
 	e.reported = slices.Clone(e.purged)
 }
 
-func (c *Service) countAppliedErasures() (counts []uint64) {
-	for _, s := range c.Shards {
+// erasurePurger removes erased names and notes from the broker's files.
+type erasurePurger struct {
+	dataDirectory string
+	logger        *slog.Logger
+	node          *replica.Node
+	shards        []*shardstate.Shard
+	local         *localShards
+
+	progress erasureProgress
+}
+
+func (p *erasurePurger) countAppliedErasures() (counts []uint64) {
+	for _, s := range p.shards {
 		counts = append(counts, s.Ledger.Status().ErasureCount)
 	}
 	return counts
@@ -63,14 +77,14 @@ func (c *Service) countAppliedErasures() (counts []uint64) {
 
 // countKnownErasures includes the shards that the broker does not host, because
 // its log may still hold their entries.
-func (c *Service) countKnownErasures() []uint64 {
-	counts := c.countAppliedErasures()
-	c.erasures.mutex.Lock()
-	purged, reported := c.erasures.purged, slices.Clone(c.erasures.reported)
-	c.erasures.mutex.Unlock()
-	for _, s := range c.Shards {
+func (p *erasurePurger) countKnownErasures() []uint64 {
+	counts := p.countAppliedErasures()
+	p.progress.mutex.Lock()
+	purged, reported := p.progress.purged, slices.Clone(p.progress.reported)
+	p.progress.mutex.Unlock()
+	for _, s := range p.shards {
 		if s.Ledger.Position().EntryCount == 0 {
-			if counts[s.ID] = purged[s.ID]; reported[s.ID] > purged[s.ID] && !c.hostsReplica(s.ID) {
+			if counts[s.ID] = purged[s.ID]; reported[s.ID] > purged[s.ID] && !p.local.hostsReplica(s.ID) {
 				counts[s.ID] = reported[s.ID]
 			}
 		}
@@ -80,10 +94,10 @@ func (c *Service) countKnownErasures() []uint64 {
 
 // countPurgedErasures returns, by shard, the erasures that all files of the broker reflect.
 // No erasure reaches the files of a shard that has moved away, so its count is 0 until they are deleted.
-func (c *Service) countPurgedErasures() []uint64 {
-	counts := slices.Clone(c.erasures.getPurged())
-	for _, s := range c.Shards {
-		if c.hasUnhostedFiles(s) {
+func (p *erasurePurger) countPurgedErasures() []uint64 {
+	counts := slices.Clone(p.progress.getPurged())
+	for _, s := range p.shards {
+		if p.local.hasUnhostedFiles(s) {
 			counts[s.ID] = 0
 		}
 	}
@@ -91,12 +105,12 @@ func (c *Service) countPurgedErasures() []uint64 {
 }
 
 // followErasures removes erased names and notes from the broker's files until ctx ends.
-func (c *Service) followErasures(ctx context.Context) {
+func (p *erasurePurger) followErasures(ctx context.Context) {
 	for delay := purgeInterval; sleep.For(ctx, delay) == nil; {
 		start := time.Now()
-		if counts := c.countKnownErasures(); !slices.Equal(counts, c.erasures.getPurged()) {
-			if err := c.purgeFiles(ctx, counts); err != nil && ctx.Err() == nil {
-				c.Logger.Error("an erased name may still be in this broker's files", "error", err)
+		if counts := p.countKnownErasures(); !slices.Equal(counts, p.progress.getPurged()) {
+			if err := p.purgeFiles(ctx, counts); err != nil && ctx.Err() == nil {
+				p.logger.Error("an erased name may still be in this broker's files", "error", err)
 			}
 		}
 		// The delay is at least the duration of the purge, so purges take at most half of the time.
@@ -104,12 +118,12 @@ func (c *Service) followErasures(ctx context.Context) {
 	}
 }
 
-func (c *Service) purgeFiles(ctx context.Context, counts []uint64) error {
+func (p *erasurePurger) purgeFiles(ctx context.Context, counts []uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, purgeTimeout)
 	defer cancel()
-	err := c.Node.Purge(ctx)
-	for _, s := range c.Shards {
-		if plainNamesEnd := s.Ledger.Status().PlainNamesEnd; !c.hostsReplica(s.ID) {
+	err := p.node.Purge(ctx)
+	for _, s := range p.shards {
+		if plainNamesEnd := s.Ledger.Status().PlainNamesEnd; !p.local.hostsReplica(s.ID) {
 			err = errors.Join(err, s.Spool.DeleteThrough(math.MaxUint64))
 		} else if plainNamesEnd > 0 {
 			err = errors.Join(err, s.Spool.DeleteThrough(plainNamesEnd))
@@ -120,12 +134,12 @@ func (c *Service) purgeFiles(ctx context.Context, counts []uint64) error {
 		return err
 	}
 	data, _ := json.Marshal(counts) // Numbers cannot fail to encode.
-	if err := durable.WriteFile(filepath.Join(c.DataDirectory, purgedName), data); err != nil {
+	if err := durable.WriteFile(filepath.Join(p.dataDirectory, purgedName), data); err != nil {
 		return err
 	}
-	c.erasures.mutex.Lock()
-	defer c.erasures.mutex.Unlock()
-	c.erasures.purged = counts
+	p.progress.mutex.Lock()
+	defer p.progress.mutex.Unlock()
+	p.progress.purged = counts
 	return nil
 }
 

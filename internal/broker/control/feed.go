@@ -2,11 +2,11 @@ package control
 
 import (
 	"context"
+	"log/slog"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/broker/shardstate"
 	"github.com/novellastream/chunkpay/internal/ledger"
-	"github.com/novellastream/chunkpay/internal/replica"
 	"github.com/novellastream/chunkpay/internal/storage/feed"
 	"github.com/novellastream/chunkpay/internal/storage/history"
 	"github.com/novellastream/chunkpay/protocol"
@@ -16,8 +16,16 @@ import (
 // restart applies the unflushed entries again.
 const spoolFlushInterval = time.Second
 
+// feedReader serves the applied entries and snapshots that a backup copies.
+type feedReader struct {
+	logger  *slog.Logger
+	shards  []*shardstate.Shard
+	local   *localShards
+	members *memberDirectory
+}
+
 // flushSpools runs until ctx ends, and then closes the spools.
-func (c *Service) flushSpools(ctx context.Context) {
+func (f *feedReader) flushSpools(ctx context.Context) {
 	ticker := time.NewTicker(spoolFlushInterval)
 	defer ticker.Stop()
 	for write, stopped := (*feed.Spool).Flush, false; !stopped; {
@@ -26,52 +34,31 @@ func (c *Service) flushSpools(ctx context.Context) {
 			write, stopped = (*feed.Spool).Close, true
 		case <-ticker.C:
 		}
-		for _, s := range c.Shards {
+		for _, s := range f.shards {
 			if err := write(s.Spool); err != nil {
-				c.Logger.Error("feed cannot be written", "shard", s.ID, "error", err)
+				f.logger.Error("feed cannot be written", "shard", s.ID, "error", err)
 			}
 		}
 	}
 }
 
-// readLinearizably calls read on the shard's apply goroutine, after a ReadIndex barrier.
-func (c *Service) readLinearizably(shard uint16, read func(*ledger.Shard)) *protocol.Error {
-	done := make(chan error, 1)
-	c.Node.Read(replica.GroupID(shard), func(err error) {
-		if err == nil {
-			read(c.Shards[shard].Ledger)
-		}
-		done <- err
-	})
-	if err := <-done; err != nil {
-		return protocol.Errorf(shardstate.ClassifyReplicaError(err), "broker %d: %v", c.BrokerID, err)
-	}
-	return nil
-}
-
 // ReadPosition implements adminserver.FeedBackend.
-func (c *Service) ReadPosition(shard uint16) (position ledger.Position, failure *protocol.Error) {
-	failure = c.readLinearizably(shard, func(state *ledger.Shard) { position = state.Position() })
+func (f *feedReader) ReadPosition(shard uint16) (position ledger.Position, failure *protocol.Error) {
+	failure = f.local.readLinearizably(shard, func(state *ledger.Shard) { position = state.Position() })
 	return position, failure
 }
 
 // TakeArchiveSnapshot implements adminserver.FeedBackend.
-func (c *Service) TakeArchiveSnapshot(shard uint16) (snapshot *history.Snapshot, failure *protocol.Error) {
-	if failure = c.readLinearizably(shard, func(*ledger.Shard) { snapshot = c.Shards[shard].History.Snapshot() }); failure == nil {
+func (f *feedReader) TakeArchiveSnapshot(shard uint16) (snapshot *history.Snapshot, failure *protocol.Error) {
+	if failure = f.local.readLinearizably(shard, func(*ledger.Shard) { snapshot = f.shards[shard].History.Snapshot() }); failure == nil {
 		snapshot.RemoveTexts()
 	}
 	return snapshot, failure
 }
 
-// TakeSnapshot is a linearizable read. It fails unless the broker leads shard.
-func (c *Service) TakeSnapshot(shard uint16) (snapshot *ledger.Snapshot, failure *protocol.Error) {
-	failure = c.readLinearizably(shard, func(state *ledger.Shard) { snapshot = state.Snapshot() })
-	return snapshot, failure
-}
-
 // ReadSpool implements adminserver.FeedBackend.
-func (c *Service) ReadSpool(shard uint16, after ledger.Position) ([]byte, error) {
-	spool := c.Shards[shard].Spool
+func (f *feedReader) ReadSpool(shard uint16, after ledger.Position) ([]byte, error) {
+	spool := f.shards[shard].Spool
 	if err := spool.Flush(); err != nil {
 		return nil, err
 	}
@@ -84,8 +71,8 @@ var getAdminAddressMethod = defineControlMethod("GetAdminAddress", func(_ contex
 })
 
 // ListAdminAddresses implements adminserver.FeedBackend.
-func (c *Service) ListAdminAddresses(ctx context.Context) (addresses []string) {
-	for _, answer := range getAdminAddressMethod.callEach(ctx, c, c.listMembers(), struct{}{}) {
+func (f *feedReader) ListAdminAddresses(ctx context.Context) (addresses []string) {
+	for _, answer := range getAdminAddressMethod.callEach(ctx, f.members, f.members.listMembers(), struct{}{}) {
 		if answer.err == nil {
 			addresses = append(addresses, answer.result)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -11,8 +12,10 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/durable"
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/base/sys/filelimit"
+	"github.com/novellastream/chunkpay/internal/broker/settings"
 	"github.com/novellastream/chunkpay/internal/broker/shardstate"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/replica"
 	"github.com/novellastream/chunkpay/internal/storage/history"
 	"github.com/novellastream/chunkpay/internal/storage/references"
 )
@@ -25,25 +28,37 @@ const (
 	historyVerifyInterval = 15 * time.Minute
 )
 
+// fileRepairer keeps the files of each hosted shard complete, and deletes those of other shards.
+type fileRepairer struct {
+	brokerID uint16
+	cluster  *config.Cluster
+	logger   *slog.Logger
+	node     *replica.Node
+	settings *settings.Store
+	shards   []*shardstate.Shard
+	local    *localShards
+	members  *memberDirectory
+}
+
 // maintainHistory writes, erases, verifies and repairs the shards' files until ctx ends.
-func (c *Service) maintainHistory(ctx context.Context) {
-	verifiedAt, retriedAt, lastErrors := time.Now(), time.Now(), make([]string, len(c.Shards))
+func (r *fileRepairer) maintainHistory(ctx context.Context) {
+	verifiedAt, retriedAt, lastErrors := time.Now(), time.Now(), make([]string, len(r.shards))
 	for sleep.For(ctx, historyInterval) == nil {
 		verifies, retriesLost := time.Since(verifiedAt) > historyVerifyInterval, time.Since(retriedAt) > lostFileRetryInterval
-		if id, isMissing := c.findMissingKey(ctx); isMissing {
-			c.Node.MarkDegraded(fmt.Sprintf("the file of ledger key %d is missing", id))
+		if id, isMissing := r.findMissingKey(ctx); isMissing {
+			r.node.MarkDegraded(fmt.Sprintf("the file of ledger key %d is missing", id))
 		}
-		for _, s := range c.Shards {
+		for _, s := range r.shards {
 			if verifies {
 				s.History.VerifyNextFile()
 			}
-			err := errors.Join(s.History.ApplyErasures(), c.deleteUnhostedFiles(ctx, s))
+			err := errors.Join(s.History.ApplyErasures(), r.deleteUnhostedFiles(ctx, s))
 			if s.UpdateMissingFiles(nil); retriesLost || s.Missing.CountFiles(shardstate.FetchLost, "") < len(s.Missing.GetResults()) {
-				err = errors.Join(err, c.fetchMissingFiles(ctx, s))
+				err = errors.Join(err, r.fetchMissingFiles(ctx, s))
 			}
 			if err != nil && ctx.Err() == nil && err.Error() != lastErrors[s.ID] {
 				lastErrors[s.ID] = err.Error()
-				c.Logger.Error("history is incomplete on this broker", "shard", s.ID, "error", err)
+				r.logger.Error("history is incomplete on this broker", "shard", s.ID, "error", err)
 			}
 		}
 		if verifies {
@@ -57,28 +72,28 @@ func (c *Service) maintainHistory(ctx context.Context) {
 
 // findMissingKey returns the signing key if the broker lacks it, or else a published key that only other brokers have.
 // One that the operator has deleted everywhere must not keep every broker degraded.
-func (c *Service) findMissingKey(ctx context.Context) (id uint16, isMissing bool) {
-	active := c.Settings.GetActive()
+func (r *fileRepairer) findMissingKey(ctx context.Context) (id uint16, isMissing bool) {
+	active := r.settings.GetActive()
 	if active == nil {
 		return 0, false
-	} else if c.Settings.Keys.FindKey(active.KeyID) == nil {
+	} else if r.settings.Keys.FindKey(active.KeyID) == nil {
 		return active.KeyID, true
 	}
-	describeOnce := sync.OnceValue(func() []controlAnswer[description] { return c.describeBrokers(ctx) })
+	describeOnce := sync.OnceValue(func() []controlAnswer[description] { return r.members.describeBrokers(ctx) })
 	for _, key := range active.PublicKeys {
 		hasKey := func(answer controlAnswer[description]) bool { return containsKey(answer.result.PublicKeys, key) }
-		if c.Settings.Keys.FindKey(key.ID) == nil && slices.ContainsFunc(describeOnce(), hasKey) {
+		if r.settings.Keys.FindKey(key.ID) == nil && slices.ContainsFunc(describeOnce(), hasKey) {
 			return key.ID, true
 		}
 	}
 	return 0, false
 }
 
-func (c *Service) fetchMissingFiles(ctx context.Context, s *shardstate.Shard) error {
-	fetcher := &fileFetcher{service: c, leader: c.getLeader(s.ID), sources: c.listOtherMembers(), results: map[string]shardstate.FetchResult{}}
+func (r *fileRepairer) fetchMissingFiles(ctx context.Context, s *shardstate.Shard) error {
+	fetcher := &fileFetcher{members: r.members, leader: r.members.getLeader(s.ID), sources: r.members.listOtherMembers(), results: map[string]shardstate.FetchResult{}}
 	// Until the settings are read, the address of a member may be unknown.
-	for _, member := range c.Node.Status().Members {
-		if id := uint16(member.ID); id != c.BrokerID && fetcher.findSource(id) < 0 {
+	for _, member := range r.node.Status().Members {
+		if id := uint16(member.ID); id != r.brokerID && fetcher.findSource(id) < 0 {
 			fetcher.unreachableIDs = append(fetcher.unreachableIDs, id)
 		}
 	}
@@ -98,7 +113,7 @@ func (c *Service) fetchMissingFiles(ctx context.Context, s *shardstate.Shard) er
 
 // fileFetcher is the state of one round of fetches for one shard.
 type fileFetcher struct {
-	service *Service
+	members *memberDirectory
 	// leader is the ID of the broker that serves the shard, or 0.
 	leader  uint16
 	sources []config.Node
@@ -118,7 +133,7 @@ func fetchFile[Argument any](ctx context.Context, f *fileFetcher, name string, m
 		if slices.Contains(f.unreachableIDs, node.ID) {
 			continue
 		}
-		if data, err := method.callNode(ctx, f.service, node, argument); err != nil || data == nil {
+		if data, err := method.callNode(ctx, f.members, node, argument); err != nil || data == nil {
 			f.unreachableIDs = append(f.unreachableIDs, node.ID)
 		} else if len(data) > 0 {
 			return data, nil
@@ -148,15 +163,10 @@ func encodeFileAnswer(file []byte, err error) []byte {
 	return file
 }
 
-// hasUnhostedFiles reports whether the broker has files of a shard that has moved away.
-func (c *Service) hasUnhostedFiles(s *shardstate.Shard) bool {
-	return s.Ledger.Position().EntryCount == 0 && s.History.Store.Exists() && !c.hostsReplica(s.ID)
-}
-
 // deleteUnhostedFiles deletes the files of a shard that has moved away, once a full
 // set of voters needs none of them.
-func (c *Service) deleteUnhostedFiles(ctx context.Context, s *shardstate.Shard) error {
-	if !c.hasUnhostedFiles(s) {
+func (r *fileRepairer) deleteUnhostedFiles(ctx context.Context, s *shardstate.Shard) error {
+	if !r.local.hasUnhostedFiles(s) {
 		return nil
 	}
 	hasIntactCopy := func(name string) bool {
@@ -164,12 +174,12 @@ func (c *Service) deleteUnhostedFiles(ctx context.Context, s *shardstate.Shard) 
 		return file != nil || s.History.Store.HasIntactFile(name)
 	}
 	completeCount := 0
-	for _, answer := range listMissingFilesMethod.callEach(ctx, c, c.listOtherMembers(), s.ID) {
+	for _, answer := range listMissingFilesMethod.callEach(ctx, r.members, r.members.listOtherMembers(), s.ID) {
 		if answer.err == nil && answer.result.Failure == nil && !slices.ContainsFunc(answer.result.Result, hasIntactCopy) {
 			completeCount++
 		}
 	}
-	if completeCount < c.Cluster.ReplicaCount || !c.hasUnhostedFiles(s) {
+	if completeCount < r.cluster.ReplicaCount || !r.local.hasUnhostedFiles(s) {
 		return nil
 	}
 	return errors.Join(s.References.DeleteFiles(), s.History.DeleteFiles())

@@ -36,7 +36,7 @@ var _ = defineGatewayMethod(wire.MethodReadStatement, func(ctx context.Context, 
 		return nil, failure
 	}
 	// The gateway asks another broker.
-	if failure := c.checkTime(); failure != nil {
+	if failure := c.time.checkTime(); failure != nil {
 		return nil, failure
 	}
 	select {
@@ -45,11 +45,11 @@ var _ = defineGatewayMethod(wire.MethodReadStatement, func(ctx context.Context, 
 	case <-time.After(mtls.ControlDialTimeout):
 		return nil, protocol.NewError(protocol.CodeOverloaded)
 	}
-	accountHistory, failure := c.ReadAccountHistory(ctx, query.Account)
+	accountHistory, failure := c.history.ReadAccountHistory(ctx, query.Account)
 	if failure != nil {
 		return nil, failure
 	}
-	statement := accountHistory.BuildStatement(c.ReadClock(), query.DayCount)
+	statement := accountHistory.BuildStatement(c.time.ReadClock(), query.DayCount)
 	statement.RemoveInternalDetails()
 	return statement, nil
 })

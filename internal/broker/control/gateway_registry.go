@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,8 @@ import (
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/base/durable"
 	"github.com/novellastream/chunkpay/internal/base/reload"
+	"github.com/novellastream/chunkpay/internal/broker/settings"
+	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
 	"github.com/novellastream/chunkpay/internal/config/keystore"
 	"github.com/novellastream/chunkpay/internal/rpc/pacing"
@@ -29,7 +32,9 @@ const (
 // gatewayRegistry is what a broker exchanges with gateway hosts. It implements registry.Broker.
 type gatewayRegistry struct {
 	registry.Table
-	service         *Service
+	cluster         *config.Cluster
+	logger          *slog.Logger
+	settings        *settings.Store
 	path, orderPath string
 	adminKeySet     *reload.Value[[]byte]
 
@@ -38,13 +43,13 @@ type gatewayRegistry struct {
 	order auth.RolloutOrder
 }
 
-func (g *gatewayRegistry) open(c *Service, dataDirectory string) (err error) {
-	g.service, g.path, g.orderPath = c, filepath.Join(dataDirectory, hostsFileName), filepath.Join(dataDirectory, orderFileName)
+func (g *gatewayRegistry) open(dataDirectory string) (err error) {
+	g.path, g.orderPath = filepath.Join(dataDirectory, hostsFileName), filepath.Join(dataDirectory, orderFileName)
 	if err := g.Load(g.path); err != nil {
-		c.Logger.Warn("the list of gateway hosts cannot be read, and starts empty", "path", g.path, "error", err)
+		g.logger.Warn("the list of gateway hosts cannot be read, and starts empty", "path", g.path, "error", err)
 	}
 	g.adminKeySet, err = reload.New(func() ([]byte, error) {
-		keySet, err := os.ReadFile(c.Cluster.KeyFiles().ResolvePath(keystore.AdminKeySetName))
+		keySet, err := os.ReadFile(g.cluster.KeyFiles().ResolvePath(keystore.AdminKeySetName))
 		if err == nil && !json.Valid(keySet) {
 			err = fmt.Errorf("%s is not valid JSON", keystore.AdminKeySetName)
 		}
@@ -77,7 +82,7 @@ func (g *gatewayRegistry) ReceiveOrder(token string) {
 	if token == g.getOrder().Token {
 		return
 	}
-	keySet, clusterID := g.adminKeySet.Get(), g.service.Cluster.ID
+	keySet, clusterID := g.adminKeySet.Get(), g.cluster.ID
 	order, err := auth.VerifyRolloutOrder(keySet, clusterID, token)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -93,7 +98,7 @@ func (g *gatewayRegistry) ReceiveOrder(token string) {
 // BuildNotice implements registry.Broker.
 func (g *gatewayRegistry) BuildNotice() registry.Notice {
 	notice := registry.Notice{Peers: g.ListPeers(), AdminKeySet: g.adminKeySet.Get(), Order: g.getOrder().Token}
-	if settings := g.service.Settings.GetActive(); settings != nil {
+	if settings := g.settings.GetActive(); settings != nil {
 		notice.Rollout = registry.RolloutSetting{SetAtMillis: settings.RolloutSetAtMillis, MetadataRevision: settings.Stamp}
 	}
 	return notice
@@ -119,7 +124,7 @@ func (g *gatewayRegistry) run(ctx context.Context) {
 			}
 		}
 		if err != nil {
-			g.service.Logger.Warn("the registry of gateway hosts cannot be saved", "error", err)
+			g.logger.Warn("the registry of gateway hosts cannot be saved", "error", err)
 		}
 	}
 }
@@ -129,17 +134,24 @@ var removeGatewayHostMethod = defineControlMethod("ForgetGatewayHost", func(_ co
 	return struct{}{}
 })
 
+// gatewayRemover removes a gateway host from the registries of all brokers.
+type gatewayRemover struct {
+	brokerID uint16
+	members  *memberDirectory
+	status   *statusReporter
+}
+
 // RemoveGatewayHost implements adminserver.Backend.
-func (c *Service) RemoveGatewayHost(ctx context.Context, adminAddress string) *protocol.Error {
-	status := c.GetStatus(ctx)
+func (r *gatewayRemover) RemoveGatewayHost(ctx context.Context, adminAddress string) *protocol.Error {
+	status := r.status.GetStatus(ctx)
 	hosts := status.Gateways
 	index := slices.IndexFunc(hosts, func(host registry.Host) bool { return host.AdminAddress == adminAddress })
 	if index < 0 && status.Shards[0].Leader == 0 {
-		return protocol.Errorf(protocol.CodeUnavailable, "broker %d knows no gateway host with the admin address %q, but may be cut off from the others", c.BrokerID, adminAddress)
+		return protocol.Errorf(protocol.CodeUnavailable, "broker %d knows no gateway host with the admin address %q, but may be cut off from the others", r.brokerID, adminAddress)
 	} else if index < 0 {
 		return protocol.Errorf(protocol.CodeNotFound, "no gateway host has the admin address %q", adminAddress)
 	}
-	for _, answer := range removeGatewayHostMethod.callEach(ctx, c, c.listMembers(), hosts[index]) {
+	for _, answer := range removeGatewayHostMethod.callEach(ctx, r.members, r.members.listMembers(), hosts[index]) {
 		// The latest record of any broker counts.
 		if answer.err == nil {
 			return nil

@@ -2,27 +2,15 @@ package control
 
 import (
 	"context"
-	"slices"
 
 	"github.com/novellastream/chunkpay/internal/broker/shardstate"
+	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/ledger"
-	"github.com/novellastream/chunkpay/internal/replica"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/internal/storage/history"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
-
-func (c *Service) hostsReplica(shard uint16) bool {
-	return slices.ContainsFunc(c.Node.Status().Groups, func(group replica.GroupStatus) bool {
-		return uint16(group.Group) == shard && group.Role != roleAbsent
-	})
-}
-
-// confirmLeadership fails unless the broker leads shard and has applied all that was committed.
-func (c *Service) confirmLeadership(shard uint16) *protocol.Error {
-	return c.readLinearizably(shard, func(*ledger.Shard) {})
-}
 
 type shardSegment struct {
 	Shard   uint16
@@ -34,28 +22,37 @@ var readHistorySegmentMethod = defineControlMethod("ReadHistorySegment", func(_ 
 	return encodeFileAnswer(c.Shards[request.Shard].History.ReadFile(request.Segment))
 })
 
+// historyReader serves the history of accounts and of usage, and its files.
+type historyReader struct {
+	brokerID uint16
+	cluster  *config.Cluster
+	shards   []*shardstate.Shard
+	local    *localShards
+	members  *memberDirectory
+}
+
 // ReadRecentItems implements adminserver.FeedBackend.
-func (c *Service) ReadRecentItems(shard uint16, after ledger.Position) ([]byte, error) {
-	return c.Shards[shard].History.ReadItemsAfter(after)
+func (h *historyReader) ReadRecentItems(shard uint16, after ledger.Position) ([]byte, error) {
+	return h.shards[shard].History.ReadItemsAfter(after)
 }
 
 // ReadHistoryFile implements adminserver.FeedBackend.
-func (c *Service) ReadHistoryFile(shard uint16, name string) ([]byte, *protocol.Error) {
-	if file, err := c.Shards[shard].References.ReadNamedFile(name); err == nil && file != nil {
+func (h *historyReader) ReadHistoryFile(shard uint16, name string) ([]byte, *protocol.Error) {
+	if file, err := h.shards[shard].References.ReadNamedFile(name); err == nil && file != nil {
 		return file, nil
 	}
-	recorder := c.Shards[shard].History
-	notLeading := c.confirmLeadership(shard)
+	recorder := h.shards[shard].History
+	notLeading := h.local.confirmLeadership(shard)
 	if name == "" && notLeading == nil {
 		return history.EncodeFile(recorder.ListOpenItems()), nil
 	}
 	for _, segment := range recorder.GetCatalog().Closed {
 		if segment.FormatName() == name {
 			data, err := recorder.ReadFile(segment)
-			if err != nil && c.Shards[shard].Missing.GetResults()[name] == shardstate.FetchLost {
+			if err != nil && h.shards[shard].Missing.GetResults()[name] == shardstate.FetchLost {
 				break
 			} else if err != nil {
-				return nil, protocol.Errorf(protocol.CodeUnavailable, "broker %d: %v", c.BrokerID, err)
+				return nil, protocol.Errorf(protocol.CodeUnavailable, "broker %d: %v", h.brokerID, err)
 			}
 			return data, nil
 		}
@@ -67,13 +64,13 @@ func (c *Service) ReadHistoryFile(shard uint16, name string) ([]byte, *protocol.
 }
 
 // ReadAccountHistory implements adminserver.FeedBackend.
-func (c *Service) ReadAccountHistory(ctx context.Context, account payword.AccountID) (*history.AccountHistory, *protocol.Error) {
-	return queryLeader(ctx, c, account.Shard(c.Cluster.ShardCount), readAccountHistoryMethod, account)
+func (h *historyReader) ReadAccountHistory(ctx context.Context, account payword.AccountID) (*history.AccountHistory, *protocol.Error) {
+	return queryLeader(ctx, h.members, account.Shard(h.cluster.ShardCount), readAccountHistoryMethod, account)
 }
 
 var readAccountHistoryMethod = defineControlMethod("ReadAccountHistory", func(_ context.Context, c *Service, account payword.AccountID) (answer wire.ControlAnswer[*history.AccountHistory]) {
 	shard := account.Shard(c.Cluster.ShardCount)
-	if answer.Failure = c.confirmLeadership(shard); answer.Failure == nil {
+	if answer.Failure = c.local.confirmLeadership(shard); answer.Failure == nil {
 		answer.Result = c.Shards[shard].History.ReadAccount(account)
 		answer.Failure = c.Shards[shard].RefuseRepairableGaps(answer.Result.ListUnreadableGaps())
 	}

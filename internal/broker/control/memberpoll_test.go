@@ -17,9 +17,9 @@ func TestOnlyTheLeaderOfTheMembersDecidesTheSupportedVersion(t *testing.T) {
 		"member of the release before": {0, op.MinSupportedVersion, op.MinSupportedVersion},
 		"leader of another shard":      {1, op.LatestVersion, op.MinSupportedVersion},
 	} {
-		status, service := replica.Status{Members: []replica.Member{{ID: 1}, {ID: 2}}, Groups: []replica.GroupStatus{{Group: 0}, {Group: 1}}}, new(Service)
+		status, poller := replica.Status{Members: []replica.Member{{ID: 1}, {ID: 2}}, Groups: []replica.GroupStatus{{Group: 0}, {Group: 1}}}, new(memberPoller)
 		status.Groups[testCase.servedGroup].Serving = true
-		service.recordMemberVersions(&status, map[uint16]uint16{1: op.LatestVersion, 2: testCase.otherVersion})
-		testutil.RequireEqual(t, name, service.GetSupportedVersion(), testCase.expected)
+		poller.recordMemberVersions(&status, map[uint16]uint16{1: op.LatestVersion, 2: testCase.otherVersion})
+		testutil.RequireEqual(t, name, poller.getSupportedVersion(), testCase.expected)
 	}
 }

@@ -32,19 +32,21 @@ func (m *metadataRecord) Call(_ context.Context, _ uint16, _ payword.AccountID, 
 
 func TestDelayedAttemptOfAnAdditionIsNotRefused(t *testing.T) {
 	cluster := authoritytest.CreateCluster(t)
-	c := &Service{Options: Options{Cluster: cluster, Settings: testutil.Must(settings.NewStore(settings.Options{
+	store := testutil.Must(settings.NewStore(settings.Options{
 		Cluster: cluster, Logger: slog.New(slog.DiscardHandler), Clock: clusterclock.New(nil), Shards: []*shardstate.Shard{shardstate.New(0, 1)},
 		Router: new(metadataRecord), OnChange: func() {},
-	}))}}
+	}))
+	editor := &settingsEditor{cluster: cluster, settings: store, gateways: new(gatewayRegistry)}
+	membership := &membershipEditor{cluster: cluster, editor: editor}
 	readSettings := func() *admin.Settings {
-		current, failure := c.GetSettings(t.Context())
+		current, failure := editor.GetSettings(t.Context())
 		testutil.RequireEqual(t, "failure of the read", failure, nil)
 		return current
 	}
 	changeSettings := func(change func(*admin.Settings)) {
 		next := readSettings()
 		change(next)
-		_, failure := c.ReplaceSettings(t.Context(), admin.SettingsRequest{Settings: *next})
+		_, failure := editor.ReplaceSettings(t.Context(), admin.SettingsRequest{Settings: *next})
 		testutil.RequireEqual(t, "failure of the change", failure, nil)
 	}
 	leader, added := &replica.Status{Members: []replica.Member{{ID: 1}}}, wire.BrokerAddress{ID: 2, Address: "127.0.0.1:6"}
@@ -53,9 +55,9 @@ func TestDelayedAttemptOfAnAdditionIsNotRefused(t *testing.T) {
 	delayedRead := readSettings()
 	changeSettings(func(next *admin.Settings) { next.Brokers = append(next.Brokers, added) })
 	changeSettings(func(next *admin.Settings) { next.RolloutPercent = 7 })
-	failure := c.setBroker(t.Context(), added.ID, admin.BrokerChange{Address: added.Address}, delayedRead, leader)
+	failure := membership.setBroker(t.Context(), added.ID, admin.BrokerChange{Address: added.Address}, delayedRead, leader)
 	testutil.RequireEqual(t, "code of the delayed attempt", failure.Reason, protocol.CodeUnavailable)
 
-	failure = c.setBroker(t.Context(), 3, admin.BrokerChange{Address: added.Address}, readSettings(), leader)
+	failure = membership.setBroker(t.Context(), 3, admin.BrokerChange{Address: added.Address}, readSettings(), leader)
 	testutil.RequireEqual(t, "code of a used address", failure.Reason, protocol.CodeInvalidArgument)
 }

@@ -12,12 +12,12 @@ import (
 const maxGatewayAbsence = 10 * time.Second
 
 // followGateways keeps the shards away from this broker while gateways reach only other brokers, until ctx ends.
-func (c *Service) followGateways(ctx context.Context) {
+func (p *memberPoller) followGateways(ctx context.Context) {
 	for reachedAt := time.Now(); pacing.WaitForAlignedTime(ctx, settlement.Interval); {
-		if now := time.Now(); c.HasGateway(now) {
+		if now := time.Now(); p.hasGateway(now) {
 			reachedAt = now
-		} else if now.Sub(reachedAt) > maxGatewayAbsence && c.otherHasGateway.Load() {
-			c.Node.MarkDegraded("no gateway reaches this broker, although one reaches another")
+		} else if now.Sub(reachedAt) > maxGatewayAbsence && p.otherHasGateway.Load() {
+			p.node.MarkDegraded("no gateway reaches this broker, although one reaches another")
 		}
 	}
 }

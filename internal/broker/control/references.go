@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,7 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/novellastream/chunkpay/internal/base/sleep"
+	"github.com/novellastream/chunkpay/internal/broker/shardstate"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/internal/replica"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/protocol"
@@ -25,9 +28,18 @@ const (
 	spillVerifyInterval = time.Minute
 )
 
+// referenceIndex maintains and queries the index of old billing references.
+type referenceIndex struct {
+	brokerID uint16
+	logger   *slog.Logger
+	node     *replica.Node
+	shards   []*shardstate.Shard
+	members  *memberDirectory
+}
+
 // maintainIndex keeps the reference index current until ctx ends, and then closes it.
-func (c *Service) maintainIndex(ctx context.Context) {
-	verifiedAt, lastErrors := time.Now(), make([]string, len(c.Shards))
+func (r *referenceIndex) maintainIndex(ctx context.Context) {
+	verifiedAt, lastErrors := time.Now(), make([]string, len(r.shards))
 	for delay := time.Duration(0); sleep.For(ctx, delay) == nil; {
 		verifies := time.Since(verifiedAt) > spillVerifyInterval
 		if delay = indexInterval; verifies {
@@ -36,7 +48,7 @@ func (c *Service) maintainIndex(ctx context.Context) {
 		var updates errgroup.Group
 		var hasBacklog atomic.Bool
 		updates.SetLimit(concurrentIndexCount)
-		for _, s := range c.Shards {
+		for _, s := range r.shards {
 			updates.Go(func() error {
 				if verifies {
 					s.References.VerifyNextFile()
@@ -49,7 +61,7 @@ func (c *Service) maintainIndex(ctx context.Context) {
 					hasBacklog.Store(true)
 				} else if err != nil && err.Error() != lastErrors[s.ID] {
 					lastErrors[s.ID] = err.Error()
-					c.Logger.Warn("reference index is behind", "shard", s.ID, "backlog", backlog, "error", err)
+					r.logger.Warn("reference index is behind", "shard", s.ID, "backlog", backlog, "error", err)
 				}
 				return ctx.Err()
 			})
@@ -58,8 +70,8 @@ func (c *Service) maintainIndex(ctx context.Context) {
 			delay = 0
 		}
 	}
-	if err := c.Shards[0].References.Index.Close(); err != nil {
-		c.Logger.Warn("reference index cannot be closed", "error", err)
+	if err := r.shards[0].References.Index.Close(); err != nil {
+		r.logger.Warn("reference index cannot be closed", "error", err)
 	}
 }
 
@@ -79,18 +91,18 @@ type lookupQuery struct {
 
 // lookUpMethod needs no leader, because the ledger checks which spills an answer covers.
 var lookUpMethod = defineControlMethod("Recall", func(_ context.Context, c *Service, query lookupQuery) wire.ControlAnswer[[]*op.SpillLookup] {
-	return c.lookUpLocally(query)
+	return c.references.lookUpLocally(query)
 })
 
-func (c *Service) lookUpLocally(query lookupQuery) (answer wire.ControlAnswer[[]*op.SpillLookup]) {
-	s := c.Shards[query.Shard]
+func (r *referenceIndex) lookUpLocally(query lookupQuery) (answer wire.ControlAnswer[[]*op.SpillLookup]) {
+	s := r.shards[query.Shard]
 	if !s.IsServing() && s.Ledger.Position().EntryCount == 0 {
-		answer.Failure = protocol.Errorf(protocol.CodeUnavailable, "broker %d has no state of shard %d", c.BrokerID, s.ID)
+		answer.Failure = protocol.Errorf(protocol.CodeUnavailable, "broker %d has no state of shard %d", r.brokerID, s.ID)
 		return answer
 	}
 	// The ledger refuses an answer that covers too few spills, however often it is repeated.
-	if groups := c.Node.Status().Groups; !s.IsServing() && len(groups) > 0 && groups[s.ID].WaitReason != "" {
-		answer.Failure = protocol.Errorf(protocol.CodeUnavailable, "the replica of shard %d on broker %d waits: %s", s.ID, c.BrokerID, groups[s.ID].WaitReason)
+	if groups := r.node.Status().Groups; !s.IsServing() && len(groups) > 0 && groups[s.ID].WaitReason != "" {
+		answer.Failure = protocol.Errorf(protocol.CodeUnavailable, "the replica of shard %d on broker %d waits: %s", s.ID, r.brokerID, groups[s.ID].WaitReason)
 		return answer
 	}
 	lookups := make([]op.SpillLookup, len(query.Keys))
@@ -99,25 +111,25 @@ func (c *Service) lookUpLocally(query lookupQuery) (answer wire.ControlAnswer[[]
 		lookups[index].Key, answer.Result[index] = key, &lookups[index]
 	}
 	if err := s.References.LookUp(answer.Result); err != nil {
-		answer.Failure = protocol.Errorf(protocol.CodeUnavailable, "broker %d cannot look up references: %v", c.BrokerID, err)
+		answer.Failure = protocol.Errorf(protocol.CodeUnavailable, "broker %d cannot look up references: %v", r.brokerID, err)
 	}
 	return answer
 }
 
 // lookUpOnAnyReplica asks this broker, then the leader, and then the others.
-func (c *Service) lookUpOnAnyReplica(ctx context.Context, query lookupQuery) ([]*op.SpillLookup, *protocol.Error) {
-	local := c.lookUpLocally(query)
+func (r *referenceIndex) lookUpOnAnyReplica(ctx context.Context, query lookupQuery) ([]*op.SpillLookup, *protocol.Error) {
+	local := r.lookUpLocally(query)
 	if local.Failure == nil {
 		return local.Result, nil
 	}
-	ids := []uint16{c.getLeader(query.Shard)}
-	for _, node := range c.listMembers() {
-		if node.ID != c.BrokerID && node.ID != ids[0] {
+	ids := []uint16{r.members.getLeader(query.Shard)}
+	for _, node := range r.members.listMembers() {
+		if node.ID != r.brokerID && node.ID != ids[0] {
 			ids = append(ids, node.ID)
 		}
 	}
 	for _, id := range ids {
-		if answer, failure := lookUpMethod.callBroker(ctx, c, id, query, protocol.CodeUnavailable); failure == nil && answer.Failure == nil {
+		if answer, failure := lookUpMethod.callBroker(ctx, r.members, id, query, protocol.CodeUnavailable); failure == nil && answer.Failure == nil {
 			return answer.Result, nil
 		}
 	}
@@ -125,8 +137,8 @@ func (c *Service) lookUpOnAnyReplica(ctx context.Context, query lookupQuery) ([]
 }
 
 // LookUpReferences implements adminserver.FeedBackend.
-func (c *Service) LookUpReferences(ctx context.Context, requests []router.Request) *protocol.Error {
-	queries, targets := make([]lookupQuery, len(c.Shards)), make([][]*op.Request, len(c.Shards))
+func (r *referenceIndex) LookUpReferences(ctx context.Context, requests []router.Request) *protocol.Error {
+	queries, targets := make([]lookupQuery, len(r.shards)), make([][]*op.Request, len(r.shards))
 	for _, routed := range requests {
 		if request, isRequest := routed.Message.(*op.Request); isRequest {
 			if key, found := op.FindReferenceKey(request.Operation); found {
@@ -135,13 +147,13 @@ func (c *Service) LookUpReferences(ctx context.Context, requests []router.Reques
 			}
 		}
 	}
-	failures := make([]*protocol.Error, len(c.Shards))
+	failures := make([]*protocol.Error, len(r.shards))
 	var lookups sync.WaitGroup
 	for shard, query := range queries {
 		if len(query.Keys) > 0 {
 			lookups.Go(func() {
 				var lookups []*op.SpillLookup
-				lookups, failures[shard] = c.lookUpOnAnyReplica(ctx, query)
+				lookups, failures[shard] = r.lookUpOnAnyReplica(ctx, query)
 				for index, lookup := range lookups {
 					targets[shard][index].SpillLookup = lookup
 				}

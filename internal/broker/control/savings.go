@@ -46,12 +46,12 @@ type usageQuery struct {
 }
 
 // ReadUsage implements adminserver.FeedBackend.
-func (c *Service) ReadUsage(ctx context.Context, shard uint16, firstDay, lastDay int64) (*history.Usage, *protocol.Error) {
-	return queryLeader(ctx, c, shard, readUsageMethod, usageQuery{shard, firstDay, lastDay})
+func (h *historyReader) ReadUsage(ctx context.Context, shard uint16, firstDay, lastDay int64) (*history.Usage, *protocol.Error) {
+	return queryLeader(ctx, h.members, shard, readUsageMethod, usageQuery{shard, firstDay, lastDay})
 }
 
 var readUsageMethod = defineControlMethod("ReadUsage", func(_ context.Context, c *Service, query usageQuery) (answer wire.ControlAnswer[*history.Usage]) {
-	if answer.Failure = c.confirmLeadership(query.Shard); answer.Failure == nil {
+	if answer.Failure = c.local.confirmLeadership(query.Shard); answer.Failure == nil {
 		answer.Result = c.Shards[query.Shard].History.ReadUsage(query.FirstDay, query.LastDay)
 		answer.Failure = c.Shards[query.Shard].RefuseRepairableGaps(answer.Result.Gaps)
 	}

@@ -7,36 +7,48 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/broker/settings"
+	"github.com/novellastream/chunkpay/internal/broker/shardstate"
+	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
+// settingsEditor reads the settings, and checks each change against the state of the brokers.
+type settingsEditor struct {
+	brokerID uint16
+	cluster  *config.Cluster
+	settings *settings.Store
+	shards   []*shardstate.Shard
+	gateways *gatewayRegistry
+	members  *memberDirectory
+}
+
 // GetSettings implements adminserver.Backend.
-func (c *Service) GetSettings(ctx context.Context) (*admin.Settings, *protocol.Error) {
-	current, failure := c.Settings.Read(ctx)
+func (e *settingsEditor) GetSettings(ctx context.Context) (*admin.Settings, *protocol.Error) {
+	current, failure := e.settings.Read(ctx)
 	if failure != nil {
 		return nil, failure
 	}
 	settings := current.CloneSettings()
-	settings.RolloutLimit = c.findRolloutLimit(settings)
+	settings.RolloutLimit = e.findRolloutLimit(settings)
 	return settings, nil
 }
 
 // ReplaceSettings implements adminserver.Backend.
-func (c *Service) ReplaceSettings(ctx context.Context, next admin.SettingsRequest) (*admin.Settings, *protocol.Error) {
+func (e *settingsEditor) ReplaceSettings(ctx context.Context, next admin.SettingsRequest) (*admin.Settings, *protocol.Error) {
 	next.RolloutLimit, next.IsPending = nil, false
-	stored, failure := c.Settings.Replace(ctx, next, c.gateways.getOrder, c.checkSettingsChange)
+	stored, failure := e.settings.Replace(ctx, next, e.gateways.getOrder, e.checkSettingsChange)
 	if stored != nil {
-		stored.RolloutLimit = c.findRolloutLimit(stored)
+		stored.RolloutLimit = e.findRolloutLimit(stored)
 	}
 	return stored, failure
 }
 
 // checkSettingsChange also refuses to omit the address of a member, which no gateway would then dial.
-func (c *Service) checkSettingsChange(ctx context.Context, current, next *admin.Settings) *protocol.Error {
+func (e *settingsEditor) checkSettingsChange(ctx context.Context, current, next *admin.Settings) *protocol.Error {
 	for _, id := range settings.ListOmittedBrokers(current, next) {
-		leader, failure := c.readMembers(ctx)
+		leader, failure := e.members.readMembers(ctx)
 		if failure != nil {
 			return failure
 		}
@@ -45,35 +57,35 @@ func (c *Service) checkSettingsChange(ctx context.Context, current, next *admin.
 		}
 	}
 	if current.Price != next.Price || current.Fee != next.Fee || current.QualityPrice != next.QualityPrice || current.Windows != next.Windows {
-		if failure := c.checkShardsReachable(ctx); failure != nil {
+		if failure := e.checkShardsReachable(ctx); failure != nil {
 			return failure
 		}
 	}
-	return c.checkKeyChange(ctx, current, next)
+	return e.checkKeyChange(ctx, current, next)
 }
 
 // checkShardsReachable refuses a change that could not be acknowledged, before it takes effect on some of the shards.
-func (c *Service) checkShardsReachable(ctx context.Context) *protocol.Error {
-	answers := c.describeBrokers(ctx)
-	for shard := range c.Cluster.ShardCount {
+func (e *settingsEditor) checkShardsReachable(ctx context.Context) *protocol.Error {
+	answers := e.members.describeBrokers(ctx)
+	for shard := range e.cluster.ShardCount {
 		status := buildShardStatus(answers, shard)
 		reachable := slices.DeleteFunc(status.Replicas, func(replica admin.ReplicaStatus) bool { return replica.Role == roleUnreachable })
-		if status.Leader == 0 && 2*len(reachable) <= c.Cluster.ReplicaCount {
-			return protocol.Errorf(protocol.CodeConflict, "prices and windows cannot change while broker %d reaches only %d replicas of shard %d, and not its leader", c.BrokerID, len(reachable), shard)
+		if status.Leader == 0 && 2*len(reachable) <= e.cluster.ReplicaCount {
+			return protocol.Errorf(protocol.CodeConflict, "prices and windows cannot change while broker %d reaches only %d replicas of shard %d, and not its leader", e.brokerID, len(reachable), shard)
 		}
 	}
 	return nil
 }
 
 // GetRolloutOrder returns the latest signed order that this broker has verified.
-func (c *Service) GetRolloutOrder() auth.RolloutOrder { return c.gateways.getOrder() }
+func (e *settingsEditor) GetRolloutOrder() auth.RolloutOrder { return e.gateways.getOrder() }
 
 // findRolloutLimit also covers the order that the settings hold, whose admin key may be retired.
-func (c *Service) findRolloutLimit(settings *admin.Settings) *uint8 {
-	stored := c.Settings.GetActive().Order
+func (e *settingsEditor) findRolloutLimit(settings *admin.Settings) *uint8 {
+	stored := e.settings.GetActive().Order
 	switch {
-	case stored.IssuedAtMillis <= c.gateways.getOrder().IssuedAtMillis:
-		return c.gateways.findRolloutLimit(settings)
+	case stored.IssuedAtMillis <= e.gateways.getOrder().IssuedAtMillis:
+		return e.gateways.findRolloutLimit(settings)
 	case stored.IssuedAtMillis > settings.RolloutSetAtMillis && stored.MaxPercent < settings.RolloutPercent:
 		return &stored.MaxPercent
 	}
@@ -87,7 +99,7 @@ var listSealRangesMethod = defineControlMethod("ListSealRanges", func(_ context.
 	for _, s := range c.Shards {
 		reads.Go(func() {
 			// It fails for the shards that another broker leads.
-			_ = c.readLinearizably(s.ID, func(state *ledger.Shard) {
+			_ = c.local.readLinearizably(s.ID, func(state *ledger.Shard) {
 				mutex.Lock()
 				defer mutex.Unlock()
 				ranges[s.ID] = state.ReadSealRange()
@@ -99,9 +111,9 @@ var listSealRangesMethod = defineControlMethod("ListSealRanges", func(_ context.
 })
 
 // ReadSealRange returns the range of each shard.
-func (c *Service) ReadSealRange(ctx context.Context) ([]ledger.SealRange, *protocol.Error) {
-	ranges, isRead := make([]ledger.SealRange, len(c.Shards)), make([]bool, len(c.Shards))
-	for _, answer := range listSealRangesMethod.callEach(ctx, c, c.listMembers(), struct{}{}) {
+func (e *settingsEditor) ReadSealRange(ctx context.Context) ([]ledger.SealRange, *protocol.Error) {
+	ranges, isRead := make([]ledger.SealRange, len(e.shards)), make([]bool, len(e.shards))
+	for _, answer := range listSealRangesMethod.callEach(ctx, e.members, e.members.listMembers(), struct{}{}) {
 		for shard, next := range answer.result {
 			ranges[shard], isRead[shard] = next, true
 		}
@@ -114,7 +126,7 @@ func (c *Service) ReadSealRange(ctx context.Context) ([]ledger.SealRange, *proto
 
 // checkKeyChange refuses a key that a broker lacks, and the use of a key that
 // viewers have not been told about.
-func (c *Service) checkKeyChange(ctx context.Context, current, next *admin.Settings) *protocol.Error {
+func (e *settingsEditor) checkKeyChange(ctx context.Context, current, next *admin.Settings) *protocol.Error {
 	if !current.HasKey(next.KeyID) {
 		return protocol.Errorf(protocol.CodeInvalidArgument, "key_id %d must be in public_keys of an earlier revision", next.KeyID)
 	}
@@ -122,7 +134,7 @@ func (c *Service) checkKeyChange(ctx context.Context, current, next *admin.Setti
 		if containsKey(current.PublicKeys, key) {
 			continue
 		}
-		for _, answer := range c.describeBrokers(ctx) {
+		for _, answer := range e.members.describeBrokers(ctx) {
 			if answer.err != nil {
 				return protocol.Errorf(protocol.CodeUnavailable, "keys of broker %d cannot be checked: %v", answer.node.ID, answer.err)
 			}

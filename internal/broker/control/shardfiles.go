@@ -5,14 +5,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/novellastream/chunkpay/internal/admin"
-	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/broker/shardstate"
+	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/replica"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/internal/storage/references"
@@ -22,13 +20,20 @@ import (
 // fetchingPrefix starts the wait reason of a replica that lacks files.
 const fetchingPrefix = "fetching files from other brokers"
 
+// localShards reads the broker's own replicas, and the state of their files.
+type localShards struct {
+	brokerID uint16
+	node     *replica.Node
+	shards   []*shardstate.Shard
+}
+
 // describeReplicas is the node's status, in which a replica also waits for the files
 // that its state lists, unless they are lost.
-func (c *Service) describeReplicas() replica.Status {
-	status := c.Node.Status()
+func (l *localShards) describeReplicas() replica.Status {
+	status := l.node.Status()
 	for index := range status.Groups {
 		group := &status.Groups[index]
-		missing := &c.Shards[group.Group].Missing
+		missing := &l.shards[group.Group].Missing
 		pendingCount, unreachableCount := missing.CountFiles(shardstate.FetchPending, ""), missing.CountFiles(shardstate.FetchUnreachable, "")
 		if pendingCount+unreachableCount == 0 || group.Role == roleAbsent || group.WaitReason != "" && group.Role != roleLearner {
 			continue
@@ -41,9 +46,9 @@ func (c *Service) describeReplicas() replica.Status {
 }
 
 // countLostFiles returns the counts of the shards that have lost any file.
-func (c *Service) countLostFiles() map[uint16]admin.LostFiles {
+func (l *localShards) countLostFiles() map[uint16]admin.LostFiles {
 	counts := map[uint16]admin.LostFiles{}
-	for _, s := range c.Shards {
+	for _, s := range l.shards {
 		if count := s.Missing.CountFiles(shardstate.FetchLost, ""); count > 0 {
 			referenceCount := s.Missing.CountFiles(shardstate.FetchLost, references.FileSuffix)
 			counts[s.ID] = admin.LostFiles{HistoryCount: count - referenceCount, ReferenceCount: referenceCount}
@@ -65,28 +70,49 @@ var listMissingFilesMethod = defineControlMethod("ListMissingFiles", func(_ cont
 	return answer
 })
 
-// waitUntilFilesAreFetched delays the removal of the broker id while it is up, since it may have the only copies.
-func (c *Service) waitUntilFilesAreFetched(ctx context.Context, id uint16) *protocol.Error {
-	isFetching := func(answer controlAnswer[description]) bool {
-		return slices.ContainsFunc(answer.result.Replicas.Groups, func(group replica.GroupStatus) bool { return strings.HasPrefix(group.WaitReason, fetchingPrefix) })
-	}
-	isUp := func(answer controlAnswer[description]) bool { return answer.node.ID == id && answer.err == nil }
-	for deadline := time.Now().Add(controlTimeout / 2); ; {
-		if answers := c.describeBrokers(ctx); !slices.ContainsFunc(answers, isFetching) || !slices.ContainsFunc(answers, isUp) {
-			return nil
-		}
-		if time.Now().After(deadline) || sleep.For(ctx, historyInterval/4) != nil {
-			return protocol.Errorf(protocol.CodeUnavailable, "a replica is still %s, which broker %d may have; repeat once `chunkpay status` shows no wait", fetchingPrefix, id)
-		}
-	}
-}
-
-func (c *Service) newHistoryGauge() prometheus.Collector {
+func (l *localShards) newHistoryGauge() prometheus.Collector {
 	options := prometheus.GaugeOpts{Name: "missing_history_files", Help: "Files of history and references that this broker lacks and has not yet fetched from another."}
 	return prometheus.NewGaugeFunc(options, func() (count float64) {
-		for _, s := range c.Shards {
+		for _, s := range l.shards {
 			count += float64(len(s.Missing.GetResults()))
 		}
 		return count
 	})
+}
+
+func (l *localShards) hostsReplica(shard uint16) bool {
+	return slices.ContainsFunc(l.node.Status().Groups, func(group replica.GroupStatus) bool {
+		return uint16(group.Group) == shard && group.Role != roleAbsent
+	})
+}
+
+// confirmLeadership fails unless the broker leads shard and has applied all that was committed.
+func (l *localShards) confirmLeadership(shard uint16) *protocol.Error {
+	return l.readLinearizably(shard, func(*ledger.Shard) {})
+}
+
+// readLinearizably calls read on the shard's apply goroutine, after a ReadIndex barrier.
+func (l *localShards) readLinearizably(shard uint16, read func(*ledger.Shard)) *protocol.Error {
+	done := make(chan error, 1)
+	l.node.Read(replica.GroupID(shard), func(err error) {
+		if err == nil {
+			read(l.shards[shard].Ledger)
+		}
+		done <- err
+	})
+	if err := <-done; err != nil {
+		return protocol.Errorf(shardstate.ClassifyReplicaError(err), "broker %d: %v", l.brokerID, err)
+	}
+	return nil
+}
+
+// TakeSnapshot is a linearizable read. It fails unless the broker leads shard.
+func (l *localShards) TakeSnapshot(shard uint16) (snapshot *ledger.Snapshot, failure *protocol.Error) {
+	failure = l.readLinearizably(shard, func(state *ledger.Shard) { snapshot = state.Snapshot() })
+	return snapshot, failure
+}
+
+// hasUnhostedFiles reports whether the broker has files of a shard that has moved away.
+func (l *localShards) hasUnhostedFiles(s *shardstate.Shard) bool {
+	return s.Ledger.Position().EntryCount == 0 && s.History.Store.Exists() && !l.hostsReplica(s.ID)
 }

@@ -10,10 +10,15 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/base/retry"
+	"github.com/novellastream/chunkpay/internal/broker/settings"
+	"github.com/novellastream/chunkpay/internal/broker/shardstate"
+	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/replica"
+	"github.com/novellastream/chunkpay/internal/rpc/mtls"
 	"github.com/novellastream/chunkpay/internal/rpc/registry"
+	"github.com/novellastream/chunkpay/internal/rpc/router"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -43,29 +48,41 @@ var describeMethod = defineControlMethod("Describe", func(_ context.Context, c *
 	if err := c.Settings.Keys.Reload(); err != nil {
 		c.Logger.Error("ledger keys cannot be read", "error", err)
 	}
-	result := description{Replicas: c.describeReplicas(), PublicKeys: c.Settings.Keys.ListPublicKeys(), Gateways: c.gateways.ListHosts(), PurgedErasures: c.countPurgedErasures()}
-	result.LostFiles, result.IsClockUnconfirmed = c.countLostFiles(), c.isClockUnconfirmed.Load()
+	result := description{Replicas: c.local.describeReplicas(), PublicKeys: c.Settings.Keys.ListPublicKeys(), Gateways: c.gateways.ListHosts(), PurgedErasures: c.erasures.countPurgedErasures()}
+	result.LostFiles, result.IsClockUnconfirmed = c.local.countLostFiles(), c.poller.isClockUnconfirmed.Load()
 	for _, s := range c.Shards {
 		result.Ledgers = append(result.Ledgers, s.Ledger.Status())
 	}
 	return result
 })
 
+// statusReporter reports the state of the cluster, and whether this broker is ready.
+type statusReporter struct {
+	cluster  *config.Cluster
+	network  *mtls.Network
+	router   *router.Router
+	settings *settings.Store
+	shards   []*shardstate.Shard
+	local    *localShards
+	members  *memberDirectory
+	poller   *memberPoller
+}
+
 // CheckReadiness implements adminserver.Backend. A broker is ready when it reaches a
 // leader of every shard and its own replicas take part, so a rolling restart
 // may then go on to the next broker.
-func (c *Service) CheckReadiness() error {
-	if err := checkReplicas(c.describeReplicas(), c.Cluster.ReplicaCount); err != nil {
+func (r *statusReporter) CheckReadiness() error {
+	if err := checkReplicas(r.local.describeReplicas(), r.cluster.ReplicaCount); err != nil {
 		return err
 	}
-	if served := c.Router.CountServedShards(); served < len(c.Shards) {
-		return fmt.Errorf("%d of %d shards have a reachable leader", served, len(c.Shards))
+	if served := r.router.CountServedShards(); served < len(r.shards) {
+		return fmt.Errorf("%d of %d shards have a reachable leader", served, len(r.shards))
 	}
 	// The ledger is upgraded sooner if the last broker of a rolling restart does not wait for its next poll.
-	if !c.hasConverged() {
-		c.pollMembers(context.Background())
+	if !r.poller.hasConverged() {
+		r.poller.pollMembers(context.Background())
 	}
-	return c.Settings.CheckReadiness()
+	return r.settings.CheckReadiness()
 }
 
 // checkReplicas returns an error while a replica of the broker waits, or is yet to be assigned.
@@ -86,13 +103,13 @@ func checkReplicas(status replica.Status, replicaCount int) error {
 }
 
 // GetStatus implements adminserver.Backend.
-func (c *Service) GetStatus(ctx context.Context) *admin.Status {
+func (r *statusReporter) GetStatus(ctx context.Context) *admin.Status {
 	return waitForHandovers(ctx, func() *admin.Status {
-		answers, members, _ := c.describeMembers(ctx)
+		answers, members, _ := r.members.describeMembers(ctx)
 		for index := range answers {
-			answers[index].node.Address = c.Network.SelectAddress(answers[index].node)
+			answers[index].node.Address = r.network.SelectAddress(answers[index].node)
 		}
-		return buildStatus(answers, members, c.Cluster.ShardCount)
+		return buildStatus(answers, members, r.cluster.ShardCount)
 	})
 }
 

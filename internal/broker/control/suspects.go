@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/broker/settings"
 	"github.com/novellastream/chunkpay/payword"
 )
 
@@ -24,10 +25,16 @@ func selectTopSuspects(suspects []admin.Suspect, count int) []admin.Suspect {
 	return suspects[:min(len(suspects), count)]
 }
 
+// suspectLister sums the suspects of all trackers.
+type suspectLister struct {
+	settings *settings.Store
+	members  *memberDirectory
+}
+
 // ListSuspects implements adminserver.Backend.
-func (c *Service) ListSuspects(ctx context.Context) *admin.SuspectList {
+func (l *suspectLister) ListSuspects(ctx context.Context) *admin.SuspectList {
 	list, totals := &admin.SuspectList{MissingBrokers: []uint16{}}, map[payword.AccountID]admin.Suspect{}
-	for _, answer := range listSuspectsMethod.callEach(ctx, c, c.Settings.ListBrokers(), struct{}{}) {
+	for _, answer := range listSuspectsMethod.callEach(ctx, l.members, l.settings.ListBrokers(), struct{}{}) {
 		if answer.err != nil {
 			list.MissingBrokers = append(list.MissingBrokers, answer.node.ID)
 		}
