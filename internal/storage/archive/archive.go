@@ -203,7 +203,7 @@ func OpenWriter(directory, clusterID string, shardCount uint16) (*Writer, error)
 // Close releases the lock.
 func (w *Writer) Close() (err error) {
 	for _, shard := range w.shards {
-		for _, timeline := range shard.timelines {
+		for _, timeline := range shard.entries.timelines {
 			err = errors.Join(err, timeline.log.Close())
 		}
 	}

@@ -220,7 +220,7 @@ func TestRetentionKeepsStatementsAndRestores(t *testing.T) {
 			testutil.RequireNoError(t, writer.Summarize(t.Context(), c))
 			for _, shard := range writer.shards {
 				testutil.RequireNoError(t, shard.indexer.writeSnapshot())
-				for _, file := range shard.listSnapshots() {
+				for _, file := range shard.entries.listSnapshots() {
 					dayBefore := testutil.Must(os.Stat(file.getPath())).ModTime().Add(-24 * time.Hour)
 					testutil.RequireNoError(t, os.Chtimes(file.getPath(), dayBefore, dayBefore))
 				}

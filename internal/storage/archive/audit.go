@@ -109,7 +109,7 @@ func (a *shardAuditor) checkRemainder(ctx context.Context, r *replayer) {
 func (s *shardArchive) verifyRestoredHistory(ctx context.Context) (damage []error) {
 	r := s.newReplayer(acceptAny)
 	isChecked := map[history.Segment]bool{}
-	for _, segment := range s.getCatalog().listSegments() {
+	for _, segment := range s.history.getCatalog().listSegments() {
 		isChecked[segment] = true
 	}
 	// A restore derives the files of the segments that its replay closes.
@@ -120,7 +120,7 @@ func (s *shardArchive) verifyRestoredHistory(ctx context.Context) (damage []erro
 		if isChecked[segment] {
 			continue
 		}
-		if _, err := s.store.Read(segment); err != nil {
+		if _, err := s.history.store.Read(segment); err != nil {
 			damage = append(damage, fmt.Errorf("%w; if the backup has just crossed a gap, use the archive once its /readyz succeeds", err))
 		}
 	}
@@ -130,12 +130,12 @@ func (s *shardArchive) verifyRestoredHistory(ctx context.Context) (damage []erro
 // verifyRemainingFiles reads what a replay to the end has not, and returns all damage.
 func (r *replayer) verifyRemainingFiles() []error {
 	s := r.archive
-	for _, file := range s.listSnapshots() {
+	for _, file := range s.entries.listSnapshots() {
 		verify := func(io.Reader) error { return nil }
 		if file.Checksum == 0 {
 			verify = history.NewRecorder(s.id, s.shardCount).Restore
 		}
-		if err := file.read(verify); err != nil && s.isStillListed(file) {
+		if err := file.read(verify); err != nil && s.entries.isStillListed(file) {
 			r.addDamage(file, func() error { return err })
 		}
 	}
@@ -144,14 +144,14 @@ func (r *replayer) verifyRemainingFiles() []error {
 			r.damage = append(r.damage, err)
 		}
 	})
-	_, notesErr := s.readOpenNotes()
-	_, namesErr := s.readNames()
-	return slices.Concat(appendError(r.damage, s.catalogErr, notesErr, namesErr), s.verifyRecentNotes(),
-		s.verifyDiscardedNotes(fileChecker{}), s.verifyHistory(func(history.Segment) bool { return true }))
+	_, notesErr := s.notes.readOpenNotes()
+	_, namesErr := s.history.readNames()
+	return slices.Concat(appendError(r.damage, s.history.catalogErr, notesErr, namesErr), s.notes.verifyRecentNotes(),
+		s.notes.verifyDiscardedNotes(fileChecker{}), s.history.verifyHistory(func(history.Segment) bool { return true }))
 }
 
 // readRetainedFrom returns retainedFrom as a running backup has last stored it.
-func (s *shardArchive) readRetainedFrom() Cursor {
+func (s *entryStore) readRetainedFrom() Cursor {
 	var current inventory
 	if readCheckedFile(s.getInventoryPath(), &current) != nil {
 		return Cursor{}
@@ -160,7 +160,7 @@ func (s *shardArchive) readRetainedFrom() Cursor {
 }
 
 // isStillListed is false for a snapshot that a running backup has superseded.
-func (s *shardArchive) isStillListed(file snapshotFile) bool {
+func (s *entryStore) isStillListed(file snapshotFile) bool {
 	var current inventory
 	return readCheckedFile(s.getInventoryPath(), &current) != nil || slices.ContainsFunc(current.Timelines, func(record timelineRecord) bool {
 		return slices.Contains(record.Snapshots, file.snapshotRecord)

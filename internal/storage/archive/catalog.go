@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"github.com/novellastream/chunkpay/internal/storage/history"
 )
@@ -43,15 +44,27 @@ type catalogSegment struct {
 	AwaitsNotes bool `json:"awaits_notes,omitempty"`
 }
 
-func (s *shardArchive) getCatalogPath() string { return filepath.Join(s.directory, catalogName) }
+// historyStore holds the history files of one shard, its names, and the catalog that lists them.
+type historyStore struct {
+	*shardDirectory
+	store     history.Store
+	summaries *summaryStore
+	// catalogErr says why loadCatalog had to derive the catalog from the directory.
+	catalogErr error
+	// mutex guards catalog, which is replaced, never modified.
+	mutex   sync.Mutex
+	catalog *catalog
+}
 
-func (s *shardArchive) getCatalog() *catalog {
+func (s *historyStore) getCatalogPath() string { return filepath.Join(s.directory, catalogName) }
+
+func (s *historyStore) getCatalog() *catalog {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.catalog
 }
 
-func (s *shardArchive) storeCatalog(content *catalog) error {
+func (s *historyStore) storeCatalog(content *catalog) error {
 	stored := *content
 	stored.Owner = s.getOwner()
 	if err := writeCheckedFile(s.getCatalogPath(), stored); err != nil {
@@ -64,7 +77,7 @@ func (s *shardArchive) storeCatalog(content *catalog) error {
 }
 
 // loadCatalog derives the catalog from the directory if it cannot read it.
-func (s *shardArchive) loadCatalog() {
+func (s *historyStore) loadCatalog() {
 	s.catalog = new(catalog)
 	err := readCheckedFile(s.getCatalogPath(), s.catalog)
 	if err == nil && s.catalog.Owner != s.getOwner() {
@@ -77,7 +90,7 @@ func (s *shardArchive) loadCatalog() {
 		s.catalogErr = fmt.Errorf("%s is damaged or missing, so statements of shard %d may be lost unnoticed: %w", s.getCatalogPath(), s.id, err)
 	}
 	s.catalog = new(catalog)
-	s.catalog.Summaries, s.catalog.Summarized, err = s.findSummaries()
+	s.catalog.Summaries, s.catalog.Summarized, err = s.summaries.findSummaries()
 	s.catalog.Indexed, s.catalogErr = s.catalog.Summarized, errors.Join(s.catalogErr, err)
 	for _, segment := range s.store.ListSegments() {
 		s.catalog.Segments = history.Merge(s.catalog.Segments, []catalogSegment{{Segment: segment}})
@@ -111,7 +124,7 @@ func (c *catalog) listGaps(open history.Segment) (gaps []history.Gap) {
 
 // verifyHistory reads the files of the catalog that isSelected accepts, and
 // returns their damage. Summaries have the zero segment.
-func (s *shardArchive) verifyHistory(isSelected func(history.Segment) bool) (damage []error) {
+func (s *historyStore) verifyHistory(isSelected func(history.Segment) bool) (damage []error) {
 	content := s.getCatalog()
 	for _, segment := range content.listSegments() {
 		if isSelected(segment) {
@@ -121,7 +134,7 @@ func (s *shardArchive) verifyHistory(isSelected func(history.Segment) bool) (dam
 	}
 	for _, summary := range content.Summaries {
 		if isSelected(history.Segment{}) {
-			damage = appendError(damage, s.verifySummary(summary))
+			damage = appendError(damage, s.summaries.verifySummary(summary))
 		}
 	}
 	return damage
@@ -140,10 +153,10 @@ func appendError(list []error, more ...error) []error {
 // entries. A broker that was upgraded from release 0.2 began its history at its own last snapshot.
 func (r *replayer) adoptArchivedSegments() {
 	current := r.recorder.GetCatalog()
-	if !slices.ContainsFunc(current.Closed, func(segment history.Segment) bool { return !r.archive.store.HasFile(segment) }) {
+	if !slices.ContainsFunc(current.Closed, func(segment history.Segment) bool { return !r.archive.history.store.HasFile(segment) }) {
 		return
 	}
-	merged := history.Merge(r.archive.getCatalog().listSegments(), append(slices.Clip(current.Closed), current.Open))
+	merged := history.Merge(r.archive.history.getCatalog().listSegments(), append(slices.Clip(current.Closed), current.Open))
 	if merged[len(merged)-1] == current.Open {
 		r.recorder.ReplaceClosedSegments(slices.DeleteFunc(merged[:len(merged)-1], func(segment history.Segment) bool {
 			return segment.End.EntryCount <= current.Closed[0].Start.EntryCount

@@ -60,7 +60,7 @@ func (c *EventCursor) UnmarshalText(text []byte) error {
 var ErrForeignCursor = errors.New("the cursor is from another copy of the archive, and a restore has discarded its entry")
 
 // checkCursor refuses a cursor outside its timeline, or in a timeline that does not exist.
-func (s *shardArchive) checkCursor(cursor Cursor) error {
+func (s *entryStore) checkCursor(cursor Cursor) error {
 	last := s.timelines[len(s.timelines)-1]
 	for _, t := range s.timelines {
 		if t.number == cursor.Timeline && t != last && cursor.EntryCount > t.end.EntryCount {
@@ -78,7 +78,7 @@ func (s *shardArchive) checkCursor(cursor Cursor) error {
 }
 
 // findPrecedingEnd returns the end of the timeline before the one with number.
-func (s *shardArchive) findPrecedingEnd(number uint64) (end Cursor) {
+func (s *entryStore) findPrecedingEnd(number uint64) (end Cursor) {
 	for _, t := range s.timelines {
 		if t.number < number {
 			end = Cursor{t.number, t.end.EntryCount}

@@ -13,7 +13,7 @@ import (
 )
 
 // discardedSegment is a segment that a restore, an override or a rollback has removed from the history. Its
-// file stays in shardArchive.discardedNotes for as long as its entries, because their events need its notes.
+// file stays in noteStore.discardedNotes for as long as its entries, because their events need its notes.
 type discardedSegment struct {
 	history.Segment
 	// Timeline is the last one whose history had the segment.
@@ -32,11 +32,11 @@ func (i *indexer) keepDiscardedNotes(earlier []catalogSegment, timeline uint64, 
 			continue
 		}
 		// The events of a damaged file have no notes either way.
-		records, _ := i.archive.store.Read(segment.Segment)
+		records, _ := i.archive.history.store.Read(segment.Segment)
 		// Only a later generation counts the refused erasures.
 		i.removeErasedNotes(records, after.Generation <= before.Generation)
 		if records = slices.DeleteFunc(records, func(record history.Record) bool { return !hasNotes(record) }); len(records) > 0 {
-			err = errors.Join(err, i.archive.discardedNotes.Write(segment.Segment, records, nil))
+			err = errors.Join(err, i.archive.notes.discardedNotes.Write(segment.Segment, records, nil))
 			i.discarded = append(i.discarded, discardedSegment{segment.Segment, timeline})
 		}
 	}
@@ -66,7 +66,7 @@ func (i *indexer) removeErasedNotes(records []history.Record, includesUnknown bo
 
 // eraseDiscardedNotes deletes a damaged file, which may hold erased notes.
 func (i *indexer) eraseDiscardedNotes() (err error) {
-	store := i.archive.discardedNotes
+	store := i.archive.notes.discardedNotes
 	for _, segment := range i.discarded {
 		records, readErr := store.Read(segment.Segment)
 		_, isSystemError := errors.AsType[*fs.PathError](readErr)
@@ -85,8 +85,10 @@ func (i *indexer) eraseDiscardedNotes() (err error) {
 
 // deleteExpiredNotes deletes the discarded notes of the timelines that the retention has deleted, and those that a crash has left unlisted.
 func (i *indexer) deleteExpiredNotes() error {
-	i.discarded = slices.DeleteFunc(slices.Clone(i.discarded), func(segment discardedSegment) bool { return segment.Timeline < i.archive.retainedFrom.Timeline })
-	if !slices.Equal(i.discarded, i.archive.getCatalog().Discarded) {
+	i.discarded = slices.DeleteFunc(slices.Clone(i.discarded), func(segment discardedSegment) bool {
+		return segment.Timeline < i.archive.entries.retainedFrom.Timeline
+	})
+	if !slices.Equal(i.discarded, i.archive.history.getCatalog().Discarded) {
 		if err := i.storeCatalog(); err != nil {
 			return err
 		}
@@ -95,11 +97,11 @@ func (i *indexer) deleteExpiredNotes() error {
 	for _, segment := range i.discarded {
 		segments = append(segments, segment.Segment)
 	}
-	return i.archive.discardedNotes.DeleteOthers(segments, ledger.Position{EntryCount: math.MaxUint64})
+	return i.archive.notes.discardedNotes.DeleteOthers(segments, ledger.Position{EntryCount: math.MaxUint64})
 }
 
-func (s *shardArchive) verifyDiscardedNotes(files fileChecker) (damage []error) {
-	for _, segment := range s.getCatalog().Discarded {
+func (s *noteStore) verifyDiscardedNotes(files fileChecker) (damage []error) {
+	for _, segment := range s.history.getCatalog().Discarded {
 		damage = appendError(damage, files.checkFile(s.discardedNotes.GetPath(segment.Segment), func() error {
 			_, err := s.readDiscardedNotes(segment)
 			return err
@@ -108,9 +110,9 @@ func (s *shardArchive) verifyDiscardedNotes(files fileChecker) (damage []error) 
 	return damage
 }
 
-func (s *shardArchive) readDiscardedNotes(segment discardedSegment) ([]history.Record, error) {
+func (s *noteStore) readDiscardedNotes(segment discardedSegment) ([]history.Record, error) {
 	records, err := s.discardedNotes.Read(segment.Segment)
-	if err != nil && segment.Timeline < s.readRetainedFrom().Timeline {
+	if err != nil && segment.Timeline < s.entries.readRetainedFrom().Timeline {
 		return nil, fmt.Errorf("shard %d: %w", s.id, errDeletedDuringReplay)
 	} else if err != nil {
 		return nil, fmt.Errorf("%s is damaged or missing, so the text of the references and reasons of discarded writes is lost: %w",
@@ -121,12 +123,12 @@ func (s *shardArchive) readDiscardedNotes(segment discardedSegment) ([]history.R
 
 // findDiscardedNote returns the note of an item of the replayed timeline, if a later one has discarded it.
 func (r *eventReader) findDiscardedNote(key noteKey) []byte {
-	for _, segment := range r.archive.getCatalog().Discarded {
+	for _, segment := range r.archive.history.getCatalog().Discarded {
 		if segment.Timeline < r.cursor.Timeline || key.entryCount <= segment.Start.EntryCount || key.entryCount > segment.End.EntryCount {
 			continue
 		}
 		if r.discardedNotes.segment != segment.Segment {
-			records, err := r.archive.readDiscardedNotes(segment)
+			records, err := r.archive.notes.readDiscardedNotes(segment)
 			if err != nil {
 				r.addDamage(segment, func() error { return err })
 			}

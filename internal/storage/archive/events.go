@@ -88,19 +88,19 @@ func (a *Archive) replayEvents(ctx context.Context, shard uint16, r *eventReader
 		return end, fmt.Errorf("shard %d is not between 0 and %d", shard, len(a.shards)-1)
 	}
 	s := a.shards[shard]
-	if err := s.checkCursor(r.after.Cursor); err != nil {
-		return end, errors.Join(s.inventoryErr, err)
+	if err := s.entries.checkCursor(r.after.Cursor); err != nil {
+		return end, errors.Join(s.entries.inventoryErr, err)
 	}
 	// A cursor with a hash is from an archived entry, so this archive would have to have it.
-	if last, _ := s.findEnd(); r.after.Hash != 0 && r.after.isAfter(last) {
-		return end, errors.Join(s.inventoryErr, fmt.Errorf("the archive ends at the cursor %d-%d, before the given one; "+
+	if last, _ := s.entries.findEnd(); r.after.Hash != 0 && r.after.isAfter(last) {
+		return end, errors.Join(s.entries.inventoryErr, fmt.Errorf("the archive ends at the cursor %d-%d, before the given one; "+
 			"the archive is an older copy, or the cursor is from another one and a restore has discarded its entry", last.Timeline, last.EntryCount))
 	}
 	// A running backup deletes recent notes after it has replaced the open ones, and that after it has listed a closed segment.
-	s.addRecentNotes(&r.recentNotes, history.Segment{End: ledger.Position{EntryCount: math.MaxUint64}})
+	s.notes.addRecentNotes(&r.recentNotes, history.Segment{End: ledger.Position{EntryCount: math.MaxUint64}})
 	var notesErr error
-	r.openNotes, notesErr = s.readOpenNotes()
-	s.loadCatalog()
+	r.openNotes, notesErr = s.notes.readOpenNotes()
+	s.history.loadCatalog()
 	r.replayer = s.newReplayer(func(file snapshotFile) bool { return !file.getCursor().isAfter(r.after.Cursor) })
 	r.recorder.SetObserver(func(event *ledger.Event) {
 		if r.cursor.isAfter(r.after.Cursor) {
@@ -113,10 +113,11 @@ func (a *Archive) replayEvents(ctx context.Context, shard uint16, r *eventReader
 		err = r.advance(ctx, nil)
 		err = cmp.Or(r.failure, err)
 	}
-	if info, statErr := os.Stat(s.getInventoryPath()); errors.Is(err, errAwaitsNotes) && statErr == nil && time.Since(info.ModTime()) < noteTimeout {
+	info, statErr := os.Stat(s.entries.getInventoryPath())
+	if errors.Is(err, errAwaitsNotes) && statErr == nil && time.Since(info.ModTime()) < noteTimeout {
 		err = nil
 	}
-	return findEarliestTime([]*ledger.Shard{r.state}), errors.Join(appendError(r.damage, s.catalogErr, notesErr, err)...)
+	return findEarliestTime([]*ledger.Shard{r.state}), errors.Join(appendError(r.damage, s.history.catalogErr, notesErr, err)...)
 }
 
 func (r *eventReader) getEventCursor() EventCursor {
@@ -126,7 +127,7 @@ func (r *eventReader) getEventCursor() EventCursor {
 // checkHash fails if the replay is at the cursor r.after, and has another entry there.
 func (r *eventReader) checkHash() error {
 	if r.cursor == r.after.Cursor && r.after.Hash != 0 && r.after != r.getEventCursor() {
-		return describeForeignCursor(r.archive.findPrecedingEnd(r.cursor.Timeline))
+		return describeForeignCursor(r.archive.entries.findPrecedingEnd(r.cursor.Timeline))
 	}
 	return nil
 }
@@ -159,7 +160,7 @@ func (r *eventReader) emitEntry() error {
 func (r *eventReader) emitEvent(event *Event) {
 	event.MaxEarlierMillis = r.maxMillis
 	if slices.Contains(AdminEventKinds, event.Kind) {
-		event.MaxEarlierMillis = max(r.maxMillis, r.archive.getCatalog().findMaxEarlierMillis(r.cursor, event.EntryCount))
+		event.MaxEarlierMillis = max(r.maxMillis, r.archive.history.getCatalog().findMaxEarlierMillis(r.cursor, event.EntryCount))
 	}
 	r.observe(event)
 }
@@ -172,7 +173,8 @@ func (e *Event) setNote(note []byte) {
 // mayWaitForNotes is false where no backup will fetch them: in a timeline that the history has left, and in an archive of release 0.2.
 func (r *eventReader) mayWaitForNotes() bool {
 	s := r.archive
-	return r.waitsForNotes && s.manifest.HasInventories && s.catalogErr == nil && r.cursor.Timeline >= s.getCatalog().Indexed.Timeline
+	return r.waitsForNotes && s.manifest.HasInventories && s.history.catalogErr == nil &&
+		r.cursor.Timeline >= s.history.getCatalog().Indexed.Timeline
 }
 
 // findNote returns the note of an item, and whether the backup has fetched the notes of its entry.
@@ -184,7 +186,7 @@ func (r *eventReader) findNote(key noteKey) (note []byte, isFinal bool) {
 		return segment.Start.EntryCount < key.entryCount && key.entryCount <= segment.End.EntryCount
 	}
 	if !hasEntry(r.closedNotes.segment) {
-		for _, segment := range slices.Backward(r.archive.getCatalog().Segments) {
+		for _, segment := range slices.Backward(r.archive.history.getCatalog().Segments) {
 			if hasEntry(segment.Segment) {
 				r.closedNotes, r.closedAwaitsNotes = newNoteIndex(segment.Segment, r.readRecords(segment.Segment)), segment.AwaitsNotes
 				break
@@ -205,7 +207,7 @@ func (r *eventReader) findNote(key noteKey) (note []byte, isFinal bool) {
 }
 
 func (r *eventReader) readRecords(segment history.Segment) []history.Record {
-	records, err := r.archive.store.Read(segment)
+	records, err := r.archive.history.store.Read(segment)
 	if err != nil {
 		r.addDamage(segment, func() error { return err })
 	}
@@ -219,7 +221,7 @@ func (r *eventReader) emitGap(before, after *ledger.Snapshot) {
 		return
 	}
 	// The items of the gap are in files and notes that the next summary fetches.
-	if r.mayWaitForNotes() && r.cursor.isAfter(r.archive.getCatalog().getFetched()) {
+	if r.mayWaitForNotes() && r.cursor.isAfter(r.archive.history.getCatalog().getFetched()) {
 		r.failure = errAwaitsNotes
 		return
 	}
@@ -235,8 +237,8 @@ func (r *eventReader) emitGap(before, after *ledger.Snapshot) {
 		startMillis = before.Time().UnixMilli()
 	}
 	// The archive deletes the segments that a later restore has discarded.
-	listed, endCount := r.archive.getCatalog().listSegments(), r.cursor.EntryCount
-	if r.archive.getCatalog().Indexed.Timeline > r.cursor.Timeline && len(closed) > 0 {
+	listed, endCount := r.archive.history.getCatalog().listSegments(), r.cursor.EntryCount
+	if r.archive.history.getCatalog().Indexed.Timeline > r.cursor.Timeline && len(closed) > 0 {
 		// Brokers forget old segments, and the archive does not.
 		recent := slices.DeleteFunc(slices.Clone(listed), func(segment history.Segment) bool { return segment.End.EntryCount <= closed[0].Start.EntryCount })
 		endCount = min(endCount, countSharedEntries(closed, recent))
@@ -253,11 +255,12 @@ func (r *eventReader) emitGap(before, after *ledger.Snapshot) {
 		}
 	}
 	r.emitEvent(&event)
-	precedesFork := r.archive.getCatalog().Indexed.Timeline > r.cursor.Timeline && r.archive.findFork(r.cursor.Timeline) != 0
+	precedesFork := r.archive.history.getCatalog().Indexed.Timeline > r.cursor.Timeline &&
+		r.archive.entries.findFork(r.cursor.Timeline) != 0
 	for _, segment := range segments {
 		if segment == open {
 			r.emitItems(openRecords, startCount, startMillis)
-		} else if precedesFork && !slices.Contains(listed, segment) && !r.archive.store.HasFile(segment) {
+		} else if precedesFork && !slices.Contains(listed, segment) && !r.archive.history.store.HasFile(segment) {
 			continue // The fork has discarded it, and the backup has deleted its file.
 		} else if (findLastItemEntry(segment) > startCount || segment.EndMillis > startMillis) && segment.Start.EntryCount < endCount {
 			r.emitItems(r.readRecords(segment), startCount, startMillis)

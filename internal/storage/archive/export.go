@@ -102,7 +102,8 @@ func (c *capture) readLists(content *manifest) (lists []any) {
 		s := newShardArchive(c.directory, id, content)
 		var storedCatalog catalog
 		var storedInventory inventory
-		_, _ = readCheckedFile(s.getCatalogPath(), &storedCatalog), readCheckedFile(s.getInventoryPath(), &storedInventory)
+		_ = readCheckedFile(s.history.getCatalogPath(), &storedCatalog)
+		_ = readCheckedFile(s.entries.getInventoryPath(), &storedInventory)
 		lists = append(lists, storedCatalog, storedInventory.RetainedFrom)
 		for _, record := range storedInventory.Timelines {
 			lists = append(lists, record.Number, record.Snapshots)

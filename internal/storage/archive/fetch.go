@@ -9,6 +9,8 @@ import (
 	"math"
 	"os"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -37,6 +39,25 @@ type Source interface {
 	ReadNames(ctx context.Context, shard uint16) ([]byte, error)
 	ReadOpenItems(ctx context.Context, shard uint16) ([]byte, error)
 	ReadRecentItems(ctx context.Context, shard uint16, after ledger.Position) ([]byte, error)
+}
+
+// shardFetcher downloads the entries, recent notes and snapshots of one shard, and knows how current they are.
+type shardFetcher struct {
+	*shardDirectory
+	entries *entryStore
+	notes   *noteStore
+	// mutex admits one fetch at a time, and guards notesEnd and the writes to noteStore.recentNotes.
+	mutex sync.Mutex
+	// notesEnd is the position up to which this process has fetched recent notes, or nil.
+	notesEnd *ledger.Position
+	// currentAsOf is the start of the last successful fetch, in Unix nanoseconds.
+	currentAsOf atomic.Int64
+	// refusal is set from a refused snapshot until the next successful fetch. It can be read while the disk hangs.
+	refusal atomic.Pointer[refusal]
+	// requiresDescent is set by an import that must keep every archived entry, even if a restore has discarded it.
+	requiresDescent bool
+	// historyTimeline is the number of the last timeline for whose start the history files have been fetched.
+	historyTimeline atomic.Uint64
 }
 
 // Fetch archives, durably, every entry that was committed before the call.
@@ -87,15 +108,15 @@ func (w *Writer) fetchShard(ctx context.Context, source Source, shard *shardArch
 	if err := w.storeInventories(); err != nil {
 		return err
 	}
-	shard.fetchMutex.Lock()
-	defer shard.fetchMutex.Unlock()
+	shard.fetcher.mutex.Lock()
+	defer shard.fetcher.mutex.Unlock()
 	var target *ledger.Position
 	start := time.Now()
 	deadline := start.Add(fetchRetryTimeout)
 	for {
 		policy := retry.Policy{InitialDelay: fetchRetryDelay, MaxDelay: fetchRetryDelay, Timeout: time.Until(deadline)}
 		current, err := retry.Do(ctx, policy, func() (*ledger.Position, error) {
-			current, err := shard.fetchEntries(ctx, source)
+			current, err := shard.fetcher.fetchEntries(ctx, source)
 			if hasCode(err, protocol.CodeNotFound) {
 				current, err = w.startTimeline(ctx, source, shard)
 				target = nil
@@ -111,9 +132,9 @@ func (w *Writer) fetchShard(ctx context.Context, source Source, shard *shardArch
 			// Followers do not extend the deadline: ticks give them new entries for ever.
 			target, deadline = cmp.Or(target, current), time.Now().Add(fetchRetryTimeout)
 		}
-		if _, end := shard.findReadableEnd(); target != nil && end.EntryCount >= target.EntryCount {
-			shard.currentAsOf.Store(start.UnixNano())
-			shard.refusal.Store(nil)
+		if _, end := shard.entries.findReadableEnd(); target != nil && end.EntryCount >= target.EntryCount {
+			shard.fetcher.currentAsOf.Store(start.UnixNano())
+			shard.fetcher.refusal.Store(nil)
 			return nil
 		}
 	}
@@ -125,8 +146,8 @@ func hasCode(err error, codes ...protocol.Code) bool {
 }
 
 // fetchEntries makes one request, and returns the shard's position if the leader answered.
-func (s *shardArchive) fetchEntries(ctx context.Context, source Source) (*ledger.Position, error) {
-	timeline, end := s.findReadableEnd()
+func (s *shardFetcher) fetchEntries(ctx context.Context, source Source) (*ledger.Position, error) {
+	timeline, end := s.entries.findReadableEnd()
 	records, current, err := readVerifiedEntries(ctx, source, s.id, end)
 	if err != nil {
 		return nil, err
@@ -139,7 +160,7 @@ func (s *shardArchive) fetchEntries(ctx context.Context, source Source) (*ledger
 	if err := errors.Join(timeline.log.Append(records), timeline.log.Sync()); err != nil {
 		return nil, err
 	}
-	return current, s.editInventory(func() { timeline.extend(timeline.log.End()) })
+	return current, s.entries.editInventory(func() { timeline.extend(timeline.log.End()) })
 }
 
 // readVerifiedEntries is source.ReadEntries, but fails unless all records continue the hash chain from after.
@@ -153,7 +174,7 @@ func readVerifiedEntries(ctx context.Context, source Source, shard uint16, after
 
 // startTimeline downloads a snapshot, and returns its position.
 func (w *Writer) startTimeline(ctx context.Context, source Source, shard *shardArchive) (*ledger.Position, error) {
-	if err := shard.findRecentRefusal(); err != nil {
+	if err := shard.fetcher.findRecentRefusal(); err != nil {
 		return nil, err
 	}
 	// The replay precedes the download, because the brokers keep the entries after a snapshot only briefly.
@@ -161,7 +182,7 @@ func (w *Writer) startTimeline(ctx context.Context, source Source, shard *shardA
 	if err != nil {
 		return nil, err
 	}
-	file, err := shard.downloadSnapshot(ctx, source)
+	file, err := shard.fetcher.downloadSnapshot(ctx, source)
 	if err != nil {
 		return nil, err
 	}
@@ -171,7 +192,7 @@ func (w *Writer) startTimeline(ctx context.Context, source Source, shard *shardA
 	}
 	if err == nil {
 		// A restore starts from the last listed snapshot, and would credit the deposits of a missing spill again.
-		err = shard.fetchMissingSpills(ctx, source, outline.spills)
+		err = shard.spills.fetchMissingSpills(ctx, source, outline.spills)
 	}
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(file.timeline.directory))
@@ -180,9 +201,9 @@ func (w *Writer) startTimeline(ctx context.Context, source Source, shard *shardA
 }
 
 // downloadSnapshot stores the leader's snapshot in a new timeline, which is not part of the archive before addTimeline.
-func (s *shardArchive) downloadSnapshot(ctx context.Context, source Source) (file snapshotFile, err error) {
-	last, _ := s.findReadableEnd()
-	next, err := s.openTimeline(last.number + 1)
+func (s *shardFetcher) downloadSnapshot(ctx context.Context, source Source) (file snapshotFile, err error) {
+	last, _ := s.entries.findReadableEnd()
+	next, err := s.entries.openTimeline(last.number + 1)
 	if err == nil {
 		// An interrupted download may have left a snapshot that is not listed.
 		err = os.RemoveAll(next.directory)
@@ -209,8 +230,8 @@ func (w *Writer) addTimeline(shard *shardArchive, file snapshotFile) error {
 	if err := w.editManifest(markIncomplete); err != nil {
 		return err
 	}
-	_, end := shard.findReadableEnd()
-	err := shard.addSnapshot(file)
+	_, end := shard.entries.findReadableEnd()
+	err := shard.entries.addSnapshot(file)
 	if err == nil {
 		w.Logger.Warn("archive has a gap in its entries, and continues from a snapshot; statements come from the brokers' history",
 			"shard", shard.id, "after_entry", end.EntryCount, "until_entry", file.Position.EntryCount, "generation", file.Position.Generation)

@@ -37,20 +37,26 @@ func (c fileChecker) checkFile(path string, verify func() error) error {
 
 // checkNames and checkOpenNotes return the damage of their files.
 func (i *indexer) checkNames() error {
-	return i.files.checkFile(i.archive.getNamesFile().getPath(), func() error { _, err := i.archive.readNames(); return err })
+	return i.files.checkFile(i.archive.history.getNamesFile().getPath(), func() error {
+		_, err := i.archive.history.readNames()
+		return err
+	})
 }
 
 func (i *indexer) checkOpenNotes() error {
-	return i.files.checkFile(i.archive.getOpenNotesFile().getPath(), func() error { _, err := i.archive.readOpenNotes(); return err })
+	return i.files.checkFile(i.archive.notes.getOpenNotesFile().getPath(), func() error {
+		_, err := i.archive.notes.readOpenNotes()
+		return err
+	})
 }
 
 // checkStateFiles looks for every snapshot and file of entries, and verifies those that a restore
 // reads. It makes a snapshot due if one of the latter is damaged, since the indexer still has the state.
 func (i *indexer) checkStateFiles() (damage []error) {
 	s := i.archive
-	s.mutex.Lock()
-	snapshots, timelines, retainedFrom := slices.Clone(s.snapshots), slices.Clone(s.timelines), s.retainedFrom
-	s.mutex.Unlock()
+	s.entries.mutex.Lock()
+	snapshots, timelines, retainedFrom := slices.Clone(s.entries.snapshots), slices.Clone(s.entries.timelines), s.entries.retainedFrom
+	s.entries.mutex.Unlock()
 	var restoreStart Cursor
 	for index, file := range snapshots {
 		isLast := index == len(snapshots)-1
@@ -60,7 +66,7 @@ func (i *indexer) checkStateFiles() (damage []error) {
 		}
 		// The entries from an earlier state of the timeline lead to the same state.
 		isRedundant := !isLast && (index > 0 && snapshots[index-1].timeline == file.timeline || file.timeline.number == 0 && retainedFrom == Cursor{})
-		if err != nil && (!isRedundant || s.removeSnapshot(file) != nil) {
+		if err != nil && (!isRedundant || s.entries.removeSnapshot(file) != nil) {
 			damage = append(damage, err)
 		}
 		restoreStart = file.getCursor()

@@ -16,25 +16,25 @@ func ReadHistory(directory, clusterID string, account payword.AccountID) ([]hist
 		return nil, err
 	}
 	s := a.shards[account.Shard(a.manifest.ShardCount)]
-	s.loadCatalog()
-	summaries, damage := s.readSummaryParts(account)
+	s.history.loadCatalog()
+	summaries, damage := s.history.readSummaryParts(account)
 	var parts []history.Part
-	for _, segment := range s.catalog.listSegments() {
-		record, err := s.store.FindRecord(segment, account)
+	for _, segment := range s.history.getCatalog().listSegments() {
+		record, err := s.history.store.FindRecord(segment, account)
 		part := history.NewPart(segment, record)
 		part.Unreadable = err != nil
 		parts, damage = append(parts, part), errors.Join(damage, err)
 	}
-	return history.Merge(summaries, parts), errors.Join(s.catalogErr, damage)
+	return history.Merge(summaries, parts), errors.Join(s.history.catalogErr, damage)
 }
 
-func (s *shardArchive) readSummaryParts(account payword.AccountID) (parts []history.Part, damage error) {
+func (s *historyStore) readSummaryParts(account payword.AccountID) (parts []history.Part, damage error) {
 	var total int64
 	for index, segment := range s.catalog.listSummarySegments() {
 		part := history.Part{Segment: segment}
 		if index < len(s.catalog.Summaries) {
 			var err error
-			part.Totals, err = s.findSummaryTotals(s.catalog.Summaries[index], account)
+			part.Totals, err = s.summaries.findSummaryTotals(s.catalog.Summaries[index], account)
 			part.Unreadable, damage = err != nil, errors.Join(damage, err)
 		}
 		total += part.Totals.SumChange()

@@ -21,17 +21,17 @@ func (w *Writer) ImportShard(
 	ctx context.Context, id uint16, source Source, lineage ledger.Lineage, isOfCurrentRestore bool,
 ) (surplusCount uint64, err error) {
 	shard, position := w.shards[id], lineage.Position
-	end, generation := shard.findEnd()
+	end, generation := shard.entries.findEnd()
 	if position.Generation < generation {
 		return 0, fmt.Errorf("the disks are at generation %d, and the archive at %d: %w", position.Generation, generation, ErrOtherHistory)
 	}
 	if position.Generation == generation && position.EntryCount < end.EntryCount {
-		shard.currentAsOf.Store(time.Now().UnixNano())
+		shard.fetcher.currentAsOf.Store(time.Now().UnixNano())
 		return end.EntryCount - position.EntryCount, w.checkArchived(ctx, shard, lineage)
 	}
 	// The snapshot of another restore discards archived entries for good, even if the import then refuses another shard.
 	// So only the current restore may replace them, and only by a higher generation, which no shard refuses for its length.
-	shard.requiresDescent = !isOfCurrentRestore || position.Generation == generation
+	shard.fetcher.requiresDescent = !isOfCurrentRestore || position.Generation == generation
 	// The shards stopped at different times, so an entry may depend on entries that another shard has lost.
 	if err := w.editManifest(func(content *manifest) { content.Incomplete = true }); err != nil {
 		return 0, err
@@ -46,7 +46,7 @@ func (w *Writer) ImportShard(
 		return 0, err
 	}
 	// The feed of a disk can hold the entries of a history from which that disk was rolled back.
-	if _, archived := shard.findReadableEnd(); archived != position {
+	if _, archived := shard.entries.findReadableEnd(); archived != position {
 		return 0, fmt.Errorf("the archive ends at %+v, and the disks at %+v: %w", archived, position, ErrOtherHistory)
 	}
 	return 0, nil
@@ -54,7 +54,7 @@ func (w *Writer) ImportShard(
 
 // checkArchived fails if the archive, which has more entries than lineage, is known not to descend from it.
 func (w *Writer) checkArchived(ctx context.Context, shard *shardArchive, lineage ledger.Lineage) error {
-	last, _ := shard.findReadableEnd()
+	last, _ := shard.entries.findReadableEnd()
 	record, path := last.log.FindRecord(lineage.Position.EntryCount)
 	isRefuted := record.Position.Hash != lineage.Position.Hash
 	if path == "" {
@@ -94,7 +94,7 @@ func (w *Writer) importHistory(ctx context.Context, source Source, shard *shardA
 
 // FinishImport makes a new archive restorable. It fails if neither an import nor a backup has supplied some shard.
 func (w *Writer) FinishImport() error {
-	index := slices.IndexFunc(w.shards, func(shard *shardArchive) bool { return shard.currentAsOf.Load() == 0 })
+	index := slices.IndexFunc(w.shards, func(shard *shardArchive) bool { return shard.fetcher.currentAsOf.Load() == 0 })
 	if index < 0 {
 		return w.storeShardEnds()
 	}

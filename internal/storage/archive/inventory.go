@@ -34,10 +34,10 @@ type snapshotRecord struct {
 	Checksum uint64 `json:"checksum,string"`
 }
 
-func (s *shardArchive) getInventoryPath() string { return filepath.Join(s.directory, inventoryName) }
+func (s *entryStore) getInventoryPath() string { return filepath.Join(s.directory, inventoryName) }
 
 // editInventory calls edit under s.mutex, and stores the result.
-func (s *shardArchive) editInventory(edit func()) error {
+func (s *entryStore) editInventory(edit func()) error {
 	s.inventoryMutex.Lock()
 	defer s.inventoryMutex.Unlock()
 	s.mutex.Lock()
@@ -56,8 +56,8 @@ func (s *shardArchive) editInventory(edit func()) error {
 	return writeCheckedFile(s.getInventoryPath(), content)
 }
 
-// loadInventory verifies the last segment of each timeline.
-func (s *shardArchive) loadInventory() error {
+// loadInventory verifies the last segment of each timeline. indexed is the catalog's Indexed.
+func (s *entryStore) loadInventory(indexed Cursor) error {
 	var content inventory
 	if err := readCheckedFile(s.getInventoryPath(), &content); err != nil {
 		// Every backup has left at least the directory.
@@ -65,7 +65,7 @@ func (s *shardArchive) loadInventory() error {
 		if s.manifest.HasInventories || !errors.Is(err, fs.ErrNotExist) || s.manifest.PredatesRetention && directoryErr != nil {
 			s.inventoryErr = fmt.Errorf("%s is damaged or missing, so any part of shard %d may be lost unnoticed: %w", s.getInventoryPath(), s.id, err)
 		}
-		return s.deriveInventory()
+		return s.deriveInventory(indexed)
 	}
 	if content.Owner != s.getOwner() {
 		return s.describeForeignFile(s.getInventoryPath(), content.Owner.String())
@@ -102,12 +102,12 @@ func listNames(directory string) (names []string, err error) {
 }
 
 // deriveInventory takes the directory as it is, apart from evidence of more entries.
-func (s *shardArchive) deriveInventory() error {
+func (s *entryStore) deriveInventory(indexed Cursor) error {
 	names, err := listNames(s.directory)
 	if err != nil {
 		return err
 	}
-	numbers := []uint64{0, s.catalog.Indexed.Timeline}
+	numbers := []uint64{0, indexed.Timeline}
 	for _, name := range names {
 		var number uint64
 		if _, err := fmt.Sscanf(name, timelineNameFormat, &number); err == nil {
@@ -116,7 +116,7 @@ func (s *shardArchive) deriveInventory() error {
 	}
 	slices.Sort(numbers)
 	for _, number := range slices.Compact(numbers) {
-		if err := s.deriveTimeline(number); err != nil {
+		if err := s.deriveTimeline(number, indexed); err != nil {
 			return err
 		}
 	}
@@ -126,7 +126,7 @@ func (s *shardArchive) deriveInventory() error {
 	return nil
 }
 
-func (s *shardArchive) deriveTimeline(number uint64) error {
+func (s *entryStore) deriveTimeline(number uint64, indexed Cursor) error {
 	t, err := s.openTimeline(number)
 	if err != nil {
 		return err
@@ -145,7 +145,7 @@ func (s *shardArchive) deriveTimeline(number uint64) error {
 			t.extend(position)
 		}
 	}
-	if indexed := s.catalog.Indexed; indexed.Timeline == number {
+	if indexed.Timeline == number {
 		t.extend(ledger.Position{Generation: t.end.Generation, EntryCount: indexed.EntryCount})
 	}
 	// A later timeline without content is an interrupted download, or was deleted.
@@ -163,10 +163,10 @@ func (w *Writer) storeInventories() error {
 		return nil
 	}
 	err := forEachShard(w.shards, func(shard *shardArchive) error {
-		if damage := errors.Join(shard.inventoryErr, shard.catalogErr); damage != nil {
+		if damage := errors.Join(shard.entries.inventoryErr, shard.history.catalogErr); damage != nil {
 			w.Logger.Error("archive is damaged; continuing with the files that it has", "error", damage)
 		}
-		return errors.Join(shard.editInventory(func() {}), shard.storeCatalog(shard.getCatalog()))
+		return errors.Join(shard.entries.editInventory(func() {}), shard.history.storeCatalog(shard.history.getCatalog()))
 	})
 	if err == nil {
 		err = w.editManifest(func(content *manifest) { content.HasInventories = true })
@@ -179,9 +179,9 @@ func (w *Writer) storeInventories() error {
 func (w *Writer) storeShardEnds() error {
 	ends := make([]Cursor, len(w.shards))
 	for id, s := range w.shards {
-		s.inventoryMutex.Lock()
-		ends[id], _ = s.findEnd()
-		s.inventoryMutex.Unlock()
+		s.entries.inventoryMutex.Lock()
+		ends[id], _ = s.entries.findEnd()
+		s.entries.inventoryMutex.Unlock()
 	}
 	return w.editManifest(func(content *manifest) {
 		content.ShardEnds, content.AwaitsFirstFetch = &ends, false
@@ -196,8 +196,9 @@ func (a *Archive) checkShardEnds() {
 	}
 	for id, expected := range *a.manifest.ShardEnds {
 		s := a.shards[id]
-		if end, _ := s.findEnd(); s.inventoryErr == nil && expected.isAfter(end) {
-			s.inventoryErr = fmt.Errorf("%s is older than the rest of the archive: it ends at entry %d of timeline %d, expected entry %d of timeline %d, so the later writes of shard %d are missing",
+		if end, _ := s.entries.findEnd(); s.entries.inventoryErr == nil && expected.isAfter(end) {
+			s.entries.inventoryErr = fmt.Errorf("%s is older than the rest of the archive: it ends at entry %d of timeline %d, "+
+				"expected entry %d of timeline %d, so the later writes of shard %d are missing",
 				s.directory, end.EntryCount, end.Timeline, expected.EntryCount, expected.Timeline, s.id)
 		}
 	}
@@ -207,9 +208,9 @@ func (a *Archive) checkShardEnds() {
 // did not mark that, but every shard of a cluster that has served has an entry.
 func (a *Archive) checkFirstFetch() {
 	for _, s := range a.shards {
-		end, _ := s.findEnd()
-		if s.inventoryErr == nil && (a.manifest.AwaitsFirstFetch || a.manifest.ShardEnds == nil && end == Cursor{}) {
-			s.inventoryErr = fmt.Errorf("no backup into %s has finished, so any part of shard %d may be missing", s.directory, s.id)
+		end, _ := s.entries.findEnd()
+		if s.entries.inventoryErr == nil && (a.manifest.AwaitsFirstFetch || a.manifest.ShardEnds == nil && end == Cursor{}) {
+			s.entries.inventoryErr = fmt.Errorf("no backup into %s has finished, so any part of shard %d may be missing", s.directory, s.id)
 		}
 	}
 }

@@ -20,7 +20,7 @@ const maxReadyLag = 5 * time.Second
 // is not archived. It is meaningful once [Writer.Fetch] has succeeded.
 func (w *Writer) measureLag() (lag time.Duration) {
 	for _, shard := range w.shards {
-		lag = max(lag, time.Since(time.Unix(0, shard.currentAsOf.Load())))
+		lag = max(lag, time.Since(time.Unix(0, shard.fetcher.currentAsOf.Load())))
 	}
 	return lag
 }
@@ -47,18 +47,18 @@ func (w *Writer) NewMonitoringHandler() http.Handler {
 	mux := http.NewServeMux()
 	httpserver.AddMonitoringRoutes(mux, registry, func() (string, error) {
 		for _, shard := range w.shards {
-			if refusal := shard.refusal.Load(); refusal != nil {
+			if refusal := shard.fetcher.refusal.Load(); refusal != nil {
 				return "", fmt.Errorf("shard %d: %w", shard.id, refusal.err)
 			}
 		}
-		if slices.ContainsFunc(w.shards, func(shard *shardArchive) bool { return shard.currentAsOf.Load() == 0 }) {
+		if slices.ContainsFunc(w.shards, func(shard *shardArchive) bool { return shard.fetcher.currentAsOf.Load() == 0 }) {
 			return "", errors.New("a shard has not been fetched since the backup started")
 		}
 		if lag := w.measureLag(); lag > maxReadyLag {
 			return "", fmt.Errorf("the archive is %v behind, expected at most %v", lag.Round(time.Second), maxReadyLag)
 		}
 		for _, shard := range w.shards {
-			if end, _ := shard.findEnd(); shard.historyTimeline.Load() < end.Timeline {
+			if end, _ := shard.entries.findEnd(); shard.fetcher.historyTimeline.Load() < end.Timeline {
 				return "", fmt.Errorf("the history of the last gap of shard %d has not been fetched yet", shard.id)
 			}
 		}

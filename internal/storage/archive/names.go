@@ -13,10 +13,10 @@ import (
 // Entries and snapshots cannot be edited, so they omit them.
 const namesName = "names"
 
-func (s *shardArchive) getNamesFile() mutableFile { return mutableFile{s, namesName} }
+func (s *historyStore) getNamesFile() mutableFile { return mutableFile{s, namesName} }
 
 // readNames returns nil if the shard has no names.
-func (s *shardArchive) readNames() ([]byte, error) {
+func (s *historyStore) readNames() ([]byte, error) {
 	if s.getCatalog().NameRevision == 0 {
 		return nil, nil
 	}
@@ -32,12 +32,12 @@ func (s *shardArchive) readNames() ([]byte, error) {
 
 // hasOutdatedNames reports whether the replayed state may have a name that the file lacks.
 func (r *replayer) hasOutdatedNames() bool {
-	content, revision := r.archive.getCatalog(), r.state.Status().NameRevision
+	content, revision := r.archive.history.getCatalog(), r.state.Status().NameRevision
 	return revision != content.NameRevision || revision > 0 && r.cursor.Timeline != content.NameTimeline
 }
 
 func (r *replayer) restoreNames() error {
-	data, err := r.archive.readNames()
+	data, err := r.archive.history.readNames()
 	if data == nil {
 		return err
 	}
@@ -47,7 +47,7 @@ func (r *replayer) restoreNames() error {
 // fetchNames replaces the file after each change of a name, and after damage.
 func (i *indexer) fetchNames(ctx context.Context, source Source) error {
 	s, revision := i.archive, i.state.Status().NameRevision
-	content := *s.getCatalog()
+	content := *s.history.getCatalog()
 	if !i.hasOutdatedNames() && i.checkNames() == nil {
 		return nil
 	}
@@ -59,7 +59,7 @@ func (i *indexer) fetchNames(ctx context.Context, source Source) error {
 		return fmt.Errorf("fetch the names of shard %d: %w", s.id, err)
 	}
 	content.NameRevision, content.NameTimeline = revision, i.cursor.Timeline
-	return s.getNamesFile().writeContent(data, content)
+	return s.history.getNamesFile().writeContent(data, content)
 }
 
 // hasErasedPlainNames reports whether an account has been erased, and files remain
@@ -69,10 +69,10 @@ func (s *shardArchive) hasErasedPlainNames() bool {
 	if end == 0 || len(s.indexer.recorder.GetCatalog().Erasures) == 0 {
 		return false
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.ContainsFunc(s.snapshots, func(file snapshotFile) bool { return file.Position.EntryCount <= end }) ||
-		slices.ContainsFunc(s.timelines, func(t *timeline) bool { return t.log.HasEntryBefore(end) })
+	s.entries.mutex.Lock()
+	defer s.entries.mutex.Unlock()
+	return slices.ContainsFunc(s.entries.snapshots, func(file snapshotFile) bool { return file.Position.EntryCount <= end }) ||
+		slices.ContainsFunc(s.entries.timelines, func(t *timeline) bool { return t.log.HasEntryBefore(end) })
 }
 
 // prepareDeletionOfPlainNames ends the current file of entries, and makes a snapshot after it due.
@@ -80,23 +80,23 @@ func (w *Writer) prepareDeletionOfPlainNames(ctx context.Context, s *shardArchiv
 	if !s.hasErasedPlainNames() {
 		return nil
 	}
-	s.fetchMutex.Lock()
-	last, _ := s.findReadableEnd()
+	s.fetcher.mutex.Lock()
+	last, _ := s.entries.findReadableEnd()
 	last.log.EndSegment()
-	s.fetchMutex.Unlock()
+	s.fetcher.mutex.Unlock()
 	s.indexer.snapshotDistance = 0
 	return w.indexEntries(ctx, s)
 }
 
 // deletePlainNames deletes the files before the first snapshot that leaves no name.
 func (s *shardArchive) deletePlainNames(logger *slog.Logger) error {
-	for _, file := range s.listSnapshots() {
+	for _, file := range s.entries.listSnapshots() {
 		if !s.hasErasedPlainNames() || file.getCursor().isAfter(s.indexer.cursor) {
 			break
 		}
-		if file.Position.EntryCount > s.indexer.state.Status().PlainNamesEnd && s.canStartAt(file) {
+		if file.Position.EntryCount > s.indexer.state.Status().PlainNamesEnd && s.entries.canStartAt(file) {
 			logger.Info("deleting entries and snapshots that hold erased names", "shard", s.id, "until_entry", file.Position.EntryCount)
-			if err := s.deleteFilesPreceding(file); err != nil {
+			if err := s.entries.deleteFilesPreceding(file); err != nil {
 				return err
 			}
 		}

@@ -95,10 +95,21 @@ func (n *noteIndex) fillNotes(records []history.Record) {
 	}
 }
 
-func (s *shardArchive) getOpenNotesFile() mutableFile { return mutableFile{s, openNotesName} }
+// noteStore holds the notes of one shard that no listed history file has.
+type noteStore struct {
+	*shardDirectory
+	history *historyStore
+	entries *entryStore
+	// recentNotes holds the notes that Summarize has not fetched yet.
+	recentNotes history.Store
+	// discardedNotes holds the files of catalog.Discarded.
+	discardedNotes history.Store
+}
 
-func (s *shardArchive) readOpenNotes() (noteIndex, error) {
-	if s.getCatalog().FileRevisions[openNotesName] == 0 {
+func (s *noteStore) getOpenNotesFile() mutableFile { return mutableFile{s.history, openNotesName} }
+
+func (s *noteStore) readOpenNotes() (noteIndex, error) {
+	if s.history.getCatalog().FileRevisions[openNotesName] == 0 {
 		return noteIndex{}, nil
 	}
 	var segment history.Segment
@@ -113,13 +124,13 @@ func (s *shardArchive) readOpenNotes() (noteIndex, error) {
 	return newNoteIndex(segment, records), nil
 }
 
-func (s *shardArchive) writeOpenNotes(segment history.Segment, records []history.Record) error {
-	return s.getOpenNotesFile().writeContent(history.EncodeFile(segment, records), *s.getCatalog())
+func (s *noteStore) writeOpenNotes(segment history.Segment, records []history.Record) error {
+	return s.getOpenNotesFile().writeContent(history.EncodeFile(segment, records), *s.history.getCatalog())
 }
 
 // fetchRecentNotes stores the notes that this process has not fetched.
 // end is that of the archived entries. current is the leader's position, or nil if no leader has answered.
-func (s *shardArchive) fetchRecentNotes(ctx context.Context, source Source, end ledger.Position, current *ledger.Position) error {
+func (s *shardFetcher) fetchRecentNotes(ctx context.Context, source Source, end ledger.Position, current *ledger.Position) error {
 	if s.notesEnd == nil || current != nil && s.notesEnd.Generation != current.Generation {
 		s.notesEnd = &end
 	}
@@ -131,7 +142,7 @@ func (s *shardArchive) fetchRecentNotes(ctx context.Context, source Source, end 
 		segment, records, err := history.DecodeFile(data)
 		records = slices.DeleteFunc(records, func(record history.Record) bool { return !slices.ContainsFunc(record.Items, mayHaveNote) })
 		if err == nil && len(records) > 0 {
-			err = s.recentNotes.Write(segment, records, nil)
+			err = s.notes.recentNotes.Write(segment, records, nil)
 		}
 		// If its disks were replaced since the entries were read, the shard may end before current.
 		if err != nil || segment.End.EntryCount <= s.notesEnd.EntryCount {
@@ -144,24 +155,24 @@ func (s *shardArchive) fetchRecentNotes(ctx context.Context, source Source, end 
 
 // deleteRecentNotes is called once the other files have the notes up to position. A file that
 // ends later reflects every erasure up to position.
-func (s *shardArchive) deleteRecentNotes(position ledger.Position) error {
-	s.fetchMutex.Lock()
-	defer s.fetchMutex.Unlock()
+func (s *shardFetcher) deleteRecentNotes(position ledger.Position) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.notesEnd != nil && s.notesEnd.EntryCount < position.EntryCount {
 		s.notesEnd = &position
 	}
-	return s.recentNotes.DeleteOthers(nil, position)
+	return s.notes.recentNotes.DeleteOthers(nil, position)
 }
 
 // readUnfiledNotes returns the open notes, and those recent notes that overlap segment.
 // The callers report damage of the former, and findFirstLostNote that of the latter.
-func (s *shardArchive) readUnfiledNotes(segment history.Segment) noteIndex {
+func (s *noteStore) readUnfiledNotes(segment history.Segment) noteIndex {
 	index, _ := s.readOpenNotes()
 	s.addRecentNotes(&index, segment)
 	return index
 }
 
-func (s *shardArchive) addRecentNotes(index *noteIndex, segment history.Segment) {
+func (s *noteStore) addRecentNotes(index *noteIndex, segment history.Segment) {
 	for _, recent := range s.recentNotes.ListSegments() {
 		if recent.End.EntryCount > segment.Start.EntryCount && recent.Start.EntryCount < segment.End.EntryCount {
 			records, _ := s.recentNotes.Read(recent)
@@ -171,7 +182,7 @@ func (s *shardArchive) addRecentNotes(index *noteIndex, segment history.Segment)
 }
 
 // verifyRecentNotes returns the damage of the files that a running backup has not deleted meanwhile.
-func (s *shardArchive) verifyRecentNotes() []error {
+func (s *noteStore) verifyRecentNotes() []error {
 	names, err := listNames(s.recentNotes.Directory)
 	damage := appendError(nil, err)
 	for _, name := range slices.DeleteFunc(names, isTemporaryName) {
@@ -189,7 +200,7 @@ func (s *shardArchive) verifyRecentNotes() []error {
 
 // findFirstLostNote returns the time of the first item of records, which belong to
 // segment, whose note was never archived.
-func (s *shardArchive) findFirstLostNote(segment history.Segment, records []history.Record) (first time.Time, found bool) {
+func (s *noteStore) findFirstLostNote(segment history.Segment, records []history.Record) (first time.Time, found bool) {
 	index := s.readUnfiledNotes(segment)
 	for _, record := range records {
 		for _, item := range record.Items {
@@ -204,24 +215,24 @@ func (s *shardArchive) findFirstLostNote(segment history.Segment, records []hist
 
 // deriveFile writes the file of a segment that a replay has closed, unless it
 // exists, and reports whether the new file may lack notes.
-func (s *shardArchive) deriveFile(closed *history.ClosedSegment) (awaitsNotes bool, err error) {
-	if s.store.HasFile(closed.Segment) {
+func (s *noteStore) deriveFile(closed *history.ClosedSegment) (awaitsNotes bool, err error) {
+	if s.history.store.HasFile(closed.Segment) {
 		return false, nil
 	}
 	records := closed.BuildRecords()
 	notes := s.readUnfiledNotes(closed.Segment)
 	notes.fillNotes(records)
-	return closed.HasReferences(), s.store.Write(closed.Segment, records, closed.Erasures)
+	return closed.HasReferences(), s.history.store.Write(closed.Segment, records, closed.Erasures)
 }
 
 // deleteDiscardedNotes deletes the files that are ahead of the replay by their position, and behind it by their time. They
 // belong to an abandoned restore or a rollback. An erasure covers the entry counts up to its own, and so would miss them.
 func (i *indexer) deleteDiscardedNotes() (err error) {
 	s, open := i.archive, i.recorder.GetCatalog().Open
-	listed := s.getCatalog().listSegments()
-	s.fetchMutex.Lock()
-	defer s.fetchMutex.Unlock()
-	for _, store := range []history.Store{s.store, s.recentNotes} {
+	listed := s.history.getCatalog().listSegments()
+	s.fetcher.mutex.Lock()
+	defer s.fetcher.mutex.Unlock()
+	for _, store := range []history.Store{s.history.store, s.notes.recentNotes} {
 		for _, segment := range store.ListSegments() {
 			if isOtherHistory := segment.End.EntryCount > open.End.EntryCount || segment.End.Generation > open.End.Generation; isOtherHistory &&
 				segment.EndMillis < open.EndMillis && !slices.Contains(listed, segment) {

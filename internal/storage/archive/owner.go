@@ -16,15 +16,15 @@ type owner struct {
 
 func (o owner) String() string { return fmt.Sprintf("shard %d of cluster %q", o.Shard, o.ClusterID) }
 
-func (s *shardArchive) getOwner() owner { return owner{s.manifest.ClusterID, s.id} }
+func (s *shardDirectory) getOwner() owner { return owner{s.manifest.ClusterID, s.id} }
 
-func (s *shardArchive) describeForeignFile(path, actualOwner string) error {
+func (s *shardDirectory) describeForeignFile(path, actualOwner string) error {
 	return fmt.Errorf("%s belongs to %s, so the data of %v is missing; put the right files in its directory, or move that directory away",
 		path, actualOwner, s.getOwner())
 }
 
 // checkEntryOwner checks a timeline that has no inventory, by the first operation that names an account.
-func (s *shardArchive) checkEntryOwner(t *timeline) error {
+func (s *entryStore) checkEntryOwner(t *timeline) error {
 	data, err := t.log.Read(ledger.Position{})
 	if err != nil {
 		return err

@@ -258,7 +258,7 @@ func (a *Archive) ReadPayments(ctx context.Context, since time.Time) (*Payments,
 	}
 	var damage error
 	for _, s := range a.shards {
-		damage = errors.Join(damage, s.inventoryErr)
+		damage = errors.Join(damage, s.entries.inventoryErr)
 	}
 	return payments, errors.Join(damage, a.visitGraphs(since, func(data []byte) error { return codec.Decode(data, payments.Graph) }))
 }

@@ -51,11 +51,11 @@ type replayer struct {
 // newReplayer starts at the last intact snapshot that accept accepts, or else at the empty shard.
 func (s *shardArchive) newReplayer(accept func(snapshotFile) bool) *replayer {
 	r := &replayer{archive: s, recorder: history.NewRecorder(s.id, s.shardCount), damagedAt: map[any]bool{}}
-	s.mutex.Lock()
-	r.state, r.timeline = r.recorder.Ledger, s.timelines[0]
-	s.mutex.Unlock()
-	r.damage = appendError(nil, s.inventoryErr)
-	for _, file := range slices.Backward(s.listSnapshots()) {
+	s.entries.mutex.Lock()
+	r.state, r.timeline = r.recorder.Ledger, s.entries.timelines[0]
+	s.entries.mutex.Unlock()
+	r.damage = appendError(nil, s.entries.inventoryErr)
+	for _, file := range slices.Backward(s.entries.listSnapshots()) {
 		if accept(file) && r.loadSnapshot(file) {
 			break
 		}
@@ -81,7 +81,7 @@ func (r *replayer) loadSnapshot(file snapshotFile) bool {
 	}
 	if err := file.read(r.recorder.Restore); err != nil {
 		// A running backup deletes a snapshot that it has superseded, and the entries lead to the same state.
-		if !errors.Is(err, fs.ErrNotExist) || r.archive.isStillListed(file) {
+		if !errors.Is(err, fs.ErrNotExist) || r.archive.entries.isStillListed(file) {
 			r.addDamage(file, func() error { return err })
 		}
 		return false
@@ -139,7 +139,7 @@ func (r *replayer) applyRecord(record *feed.Record) error {
 	if err := r.writeSpills(); err != nil {
 		return err
 	}
-	if r.cursor == r.archive.getCatalog().Summarized {
+	if r.cursor == r.archive.history.getCatalog().Summarized {
 		// The history continues exactly where the summaries end.
 		r.recorder.CloseSegment()
 	}
@@ -156,9 +156,10 @@ func (r *replayer) isBlocked() bool { return len(r.pending) > 0 }
 func (r *replayer) readMore() (more bool, err error) {
 	// These are read before the log, which a concurrent fetch may extend.
 	s := r.archive
-	s.mutex.Lock()
-	snapshots, endCount, isDeleted := slices.Clone(s.snapshots), r.timeline.end.EntryCount, s.retainedFrom.isAfter(r.cursor)
-	s.mutex.Unlock()
+	s.entries.mutex.Lock()
+	snapshots, endCount := slices.Clone(s.entries.snapshots), r.timeline.end.EntryCount
+	isDeleted := s.entries.retainedFrom.isAfter(r.cursor)
+	s.entries.mutex.Unlock()
 	if r.pending, err = r.timeline.log.Read(r.state.Position()); err != nil || len(r.pending) > 0 {
 		return true, err
 	}
@@ -184,7 +185,7 @@ func (r *replayer) readMore() (more bool, err error) {
 	}
 	if endCount > stop.EntryCount && !isDeleted {
 		r.addDamage(stop, func() error {
-			if s.readRetainedFrom().isAfter(stop) {
+			if s.entries.readRetainedFrom().isAfter(stop) {
 				return fmt.Errorf("shard %d: %w", s.id, errDeletedDuringReplay)
 			}
 			return fmt.Errorf("%s, so entries %d to %d of shard %d cannot be replayed", log.Locate(stop.EntryCount), stop.EntryCount+1, endCount, s.id)
@@ -233,7 +234,7 @@ func (a *Archive) newReplayers(accept func(snapshotFile) bool) []*replayer {
 func advanceToCut(ctx context.Context, replayers []*replayer) error {
 	for {
 		for _, r := range replayers {
-			r.forkTimeline = r.archive.findFork(r.cursor.Timeline)
+			r.forkTimeline = r.archive.entries.findFork(r.cursor.Timeline)
 		}
 		if err := advanceToCutBeforeFork(ctx, replayers); err != nil {
 			return err
@@ -300,7 +301,7 @@ func (a *Archive) replayPayments(ctx context.Context, payments *Payments) error 
 		r.onGap = func(_, after *ledger.Snapshot) {
 			mutex.Lock()
 			defer mutex.Unlock()
-			if r.cursor == r.archive.retainedFrom && after.Time().After(payments.Since) {
+			if r.cursor == r.archive.entries.retainedFrom && after.Time().After(payments.Since) {
 				payments.Since = after.Time()
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/novellastream/chunkpay/internal/storage/history"
 )
@@ -21,16 +22,26 @@ type ShardReport struct {
 	Damage []string `json:"damage"`
 }
 
+// shardFindings is what the last update of a shard's history found.
+type shardFindings struct {
+	mutex       sync.Mutex
+	damage      []string
+	historyGaps []history.Gap
+}
+
 // ListReports returns the report of each shard. HistoryGaps and Damage are those
 // of the last [Writer.Summarize].
 func (a *Archive) ListReports() (reports []ShardReport) {
 	for _, s := range a.shards {
 		report := ShardReport{Shard: s.id}
-		report.Cursor, _ = s.findEnd()
-		s.mutex.Lock()
-		report.EntryGapCount = int(report.Cursor.Timeline - s.retainedFrom.Timeline)
-		report.HistoryGaps, report.Damage = append([]history.Gap{}, s.historyGaps...), append([]string{}, s.damage...)
-		s.mutex.Unlock()
+		report.Cursor, _ = s.entries.findEnd()
+		s.entries.mutex.Lock()
+		report.EntryGapCount = int(report.Cursor.Timeline - s.entries.retainedFrom.Timeline)
+		s.entries.mutex.Unlock()
+		s.findings.mutex.Lock()
+		report.HistoryGaps = append([]history.Gap{}, s.findings.historyGaps...)
+		report.Damage = append([]string{}, s.findings.damage...)
+		s.findings.mutex.Unlock()
 		reports = append(reports, report)
 	}
 	return reports
@@ -38,9 +49,10 @@ func (a *Archive) ListReports() (reports []ShardReport) {
 
 // publishFindings updates the shard's report, and logs what is new in it.
 func (i *indexer) publishFindings(logger *slog.Logger) {
-	s, content := i.archive, i.archive.getCatalog()
-	gaps, problems := content.listGaps(i.recorder.GetCatalog().Open), appendError(slices.Clone(i.damage), s.catalogErr)
-	problems = appendError(slices.Concat(problems, i.checkStateFiles(), s.verifyDiscardedNotes(i.files)), i.checkNames(), i.checkOpenNotes())
+	s, content := i.archive, i.archive.history.getCatalog()
+	gaps, problems := content.listGaps(i.recorder.GetCatalog().Open), appendError(slices.Clone(i.damage), s.history.catalogErr)
+	problems = slices.Concat(problems, i.checkStateFiles(), s.notes.verifyDiscardedNotes(i.files))
+	problems = appendError(problems, i.checkNames(), i.checkOpenNotes())
 	for _, segment := range content.listSegments() {
 		problems = appendError(problems, i.fileErrors[segment])
 	}
@@ -53,10 +65,10 @@ func (i *indexer) publishFindings(logger *slog.Logger) {
 			damage = append(damage, err.Error())
 		}
 	}
-	s.mutex.Lock()
-	knownGaps, knownDamage := s.historyGaps, s.damage
-	s.historyGaps, s.damage = gaps, damage
-	s.mutex.Unlock()
+	s.findings.mutex.Lock()
+	knownGaps, knownDamage := s.findings.historyGaps, s.findings.damage
+	s.findings.historyGaps, s.findings.damage = gaps, damage
+	s.findings.mutex.Unlock()
 	for _, gap := range gaps {
 		if !slices.Contains(knownGaps, gap) {
 			logger.Warn("archive has a gap in its statements", "shard", s.id, "gap", gap.String())

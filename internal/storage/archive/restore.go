@@ -70,11 +70,13 @@ func (w *Writer) Restore(ctx context.Context, options RestoreOptions) (*Restored
 	// replayed holds, by shard, the segments with references that the replay closes.
 	replayed := make([][]history.Segment, len(replayers))
 	for id, r := range replayers {
-		restored.Shards, restored.Stores, ledgers = append(restored.Shards, r.recorder), append(restored.Stores, r.archive.store), append(ledgers, r.state)
-		restored.Spills = append(restored.Spills, r.archive.spills)
+		ledgers = append(ledgers, r.state)
+		restored.Shards = append(restored.Shards, r.recorder)
+		restored.Stores = append(restored.Stores, r.archive.history.store)
+		restored.Spills = append(restored.Spills, r.archive.spills.Store)
 		r.storeSpills()
 		r.recorder.OnClose = func(closed *history.ClosedSegment) {
-			_, err := r.archive.deriveFile(closed)
+			_, err := r.archive.notes.deriveFile(closed)
 			if writeErrors[id] = errors.Join(writeErrors[id], err); closed.HasReferences() {
 				replayed[id] = append(replayed[id], closed.Segment)
 			}
@@ -85,7 +87,7 @@ func (w *Writer) Restore(ctx context.Context, options RestoreOptions) (*Restored
 	}
 	newestGeneration := w.manifest.RestoredGeneration
 	for _, r := range replayers {
-		_, generation := r.archive.findEnd()
+		_, generation := r.archive.entries.findEnd()
 		newestGeneration = max(newestGeneration, generation)
 	}
 	restored.Time = findEarliestTime(ledgers)
@@ -129,15 +131,15 @@ func (r *Restored) lowerCutoff(shard *replayer, replayed []history.Segment) {
 	for _, segment := range replayed {
 		awaitsNotes[segment] = true
 	}
-	for _, listed := range shard.archive.getCatalog().Segments {
+	for _, listed := range shard.archive.history.getCatalog().Segments {
 		awaitsNotes[listed.Segment] = listed.AwaitsNotes
 	}
 	for _, segment := range shard.recorder.GetCatalog().Closed {
 		if !awaitsNotes[segment] {
 			continue
 		}
-		records, _ := shard.archive.store.Read(segment) // checkDamage reports a failure
-		if first, found := shard.archive.findFirstLostNote(segment, records); found && !first.After(r.LostAfter) {
+		records, _ := shard.archive.history.store.Read(segment) // checkDamage reports a failure
+		if first, found := shard.archive.notes.findFirstLostNote(segment, records); found && !first.After(r.LostAfter) {
 			r.LostAfter = first.Add(-time.Millisecond)
 		}
 	}
@@ -150,7 +152,7 @@ func (r *Restored) checkDamage(replayers []*replayer, isAccepted bool) error {
 	var losesEntries, losesHistory bool
 	_ = forEachShard(replayers, func(shard *replayer) error { // cannot fail
 		s := shard.archive
-		_, historyErr := s.readOpenNotes()
+		_, historyErr := s.notes.readOpenNotes()
 		historyErr = errors.Join(historyErr, shard.restoreNames())
 		shard.verifySpills(func(index int, err error) {
 			shard.state.MarkSpillLost(index)
@@ -158,13 +160,13 @@ func (r *Restored) checkDamage(replayers []*replayer, isAccepted bool) error {
 		})
 		shard.adoptArchivedSegments()
 		for _, segment := range shard.recorder.GetCatalog().Closed {
-			_, err := s.store.ReadVerified(segment)
+			_, err := s.history.store.ReadVerified(segment)
 			historyErr = errors.Join(historyErr, err)
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		end, _ := s.findEnd()
-		losesEntries = losesEntries || !shard.hasReachedEnd(end) || s.inventoryErr != nil
+		end, _ := s.entries.findEnd()
+		losesEntries = losesEntries || !shard.hasReachedEnd(end) || s.entries.inventoryErr != nil
 		losesHistory = losesHistory || historyErr != nil
 		for _, err := range appendError(shard.damage, historyErr) {
 			r.Damage = append(r.Damage, err.Error())

@@ -61,10 +61,10 @@ func TestEventsResumeAfterTheRetentionHasDeletedAFork(t *testing.T) {
 			setAge(t, directory, "shard-*/*/*.snapshot", 2*DefaultRetention)
 			c.backUp(directory)
 			stored := c.openArchive(directory).shards[0]
-			testutil.RequireEqual(t, "first retained timeline", stored.retainedFrom.Timeline, cursor.Timeline+1)
+			testutil.RequireEqual(t, "first retained timeline", stored.entries.retainedFrom.Timeline, cursor.Timeline+1)
 			if name == "restore without steps" {
-				stored.catalog.TimeSteps = nil
-				testutil.RequireNoError(t, stored.storeCatalog(stored.catalog))
+				stored.history.catalog.TimeSteps = nil
+				testutil.RequireNoError(t, stored.history.storeCatalog(stored.history.catalog))
 			}
 
 			var amounts, expected []int64
@@ -92,9 +92,9 @@ func TestEventsIgnoreASnapshotThatTheBackupHasSuperseded(t *testing.T) {
 	c.backUp(directory)
 	cursor := testutil.Must(c.listEvents(directory, EventCursor{}))[2].Cursor
 	reader := c.openArchive(directory)
-	superseded := reader.shards[0].snapshots[1]
+	superseded := reader.shards[0].entries.snapshots[1]
 	c.updateArchive(directory, func(writer *Writer) {
-		testutil.RequireNoError(t, writer.shards[0].removeSnapshot(writer.shards[0].snapshots[1]))
+		testutil.RequireNoError(t, writer.shards[0].entries.removeSnapshot(writer.shards[0].entries.snapshots[1]))
 	})
 	if _, err := os.Stat(superseded.getPath()); err == nil {
 		t.Fatalf("%s still exists", superseded.getPath())

@@ -23,20 +23,21 @@ func (w *Writer) HasRetention() bool { return w.manifest.Retention != nil }
 // exceedsDefaultRetention reports whether the last backup kept files that DefaultRetention would have deleted.
 func (s *shardArchive) exceedsDefaultRetention() bool {
 	lastUpdate := time.Now()
-	if info, err := os.Stat(s.getCatalogPath()); err == nil {
+	if info, err := os.Stat(s.history.getCatalogPath()); err == nil {
 		lastUpdate = info.ModTime()
 	}
-	return slices.ContainsFunc(s.snapshots, func(file snapshotFile) bool {
-		return file.getCursor().isAfter(s.retainedFrom) && file.isWrittenBefore(lastUpdate.Add(-DefaultRetention-retentionTolerance))
+	return slices.ContainsFunc(s.entries.snapshots, func(file snapshotFile) bool {
+		return file.getCursor().isAfter(s.entries.retainedFrom) &&
+			file.isWrittenBefore(lastUpdate.Add(-DefaultRetention-retentionTolerance))
 	})
 }
 
-// deleteFilesBefore deletes the entries and snapshots that precede the last indexed
-// snapshot written before limit. It keeps the history, on which statements depend.
-func (s *shardArchive) deleteFilesBefore(limit time.Time) error {
+// deleteFilesBefore deletes the entries and snapshots that precede the last snapshot up to
+// indexed that was written before limit. It keeps the history, on which statements depend.
+func (s *entryStore) deleteFilesBefore(limit time.Time, indexed Cursor) error {
 	snapshots := s.listSnapshots()
 	for _, oldestKept := range slices.Backward(snapshots) {
-		if !oldestKept.getCursor().isAfter(s.indexer.cursor) && oldestKept.isWrittenBefore(limit) && s.canStartAt(oldestKept) {
+		if !oldestKept.getCursor().isAfter(indexed) && oldestKept.isWrittenBefore(limit) && s.canStartAt(oldestKept) {
 			return s.deleteFilesPreceding(oldestKept)
 		}
 	}
@@ -44,11 +45,11 @@ func (s *shardArchive) deleteFilesBefore(limit time.Time) error {
 }
 
 // canStartAt verifies file, because the entries before it are the only other way to its state.
-func (s *shardArchive) canStartAt(file snapshotFile) bool {
+func (s *entryStore) canStartAt(file snapshotFile) bool {
 	return s.retainedFrom == file.getCursor() || file.read(func(io.Reader) error { return nil }) == nil
 }
 
-func (s *shardArchive) deleteFilesPreceding(oldestKept snapshotFile) (err error) {
+func (s *entryStore) deleteFilesPreceding(oldestKept snapshotFile) (err error) {
 	cursor := oldestKept.getCursor()
 	if s.retainedFrom != cursor {
 		err = s.editInventory(func() { s.retainedFrom = cursor })
@@ -64,7 +65,7 @@ func (s *shardArchive) deleteFilesPreceding(oldestKept snapshotFile) (err error)
 	return err
 }
 
-func (s *shardArchive) deleteEntriesThrough(cursor Cursor) error {
+func (s *entryStore) deleteEntriesThrough(cursor Cursor) error {
 	s.mutex.Lock()
 	timelines := slices.Clone(s.timelines)
 	s.mutex.Unlock()

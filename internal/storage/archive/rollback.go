@@ -35,7 +35,7 @@ type refusal struct {
 }
 
 // findRecentRefusal returns the error of the shard's last check, or nil if another check is due.
-func (s *shardArchive) findRecentRefusal() error {
+func (s *shardFetcher) findRecentRefusal() error {
 	if last := s.refusal.Load(); last != nil && time.Since(last.checkedAt) < refusalRecheckInterval {
 		return last.err
 	}
@@ -108,11 +108,11 @@ func (o *stateOutline) contradictsSegments(archived *stateOutline) bool {
 
 // checkSnapshot returns an error unless shard may continue from snapshot. archived is the result of replayOutline.
 func (w *Writer) checkSnapshot(shard *shardArchive, archived, snapshot *stateOutline) error {
-	if snapshot.isRestoredAfter(archived) && !shard.requiresDescent {
+	if snapshot.isRestoredAfter(archived) && !shard.fetcher.requiresDescent {
 		return nil
 	}
 	// Damage can end the replay before the archive's end.
-	end, generation := shard.findEnd()
+	end, generation := shard.entries.findEnd()
 	position, descent := snapshot.lineage.Position, snapshot.lineage.CheckDescent(archived.lineage)
 	isRolledBack := descent == ledger.DescentRefuted || position.Generation < generation || position.EntryCount < end.EntryCount
 	lacksWriters := descent == ledger.DescentUnknown && !archived.lineage.HasWriter()
@@ -125,14 +125,14 @@ func (w *Writer) checkSnapshot(shard *shardArchive, archived, snapshot *stateOut
 	})
 	switch {
 	case isRolledBack:
-		return errors.Join(err, shard.refuseSnapshot(fmt.Errorf(
+		return errors.Join(err, shard.fetcher.refuseSnapshot(fmt.Errorf(
 			"%w: the shard is at entry %d of generation %d, and its history lacks the archive's entry %d of generation %d. %s",
 			ErrRolledBack, position.EntryCount, position.Generation, end.EntryCount, generation, rollbackRemedy)))
 	case lacksWriters:
 		w.Logger.Warn("the archive ends before ledger version 5, so a rollback of all disks during its gap cannot be ruled out",
 			"shard", shard.id, "after_entry", end.EntryCount)
 	case descent == ledger.DescentUnknown:
-		return shard.refuseSnapshot(fmt.Errorf(
+		return shard.fetcher.refuseSnapshot(fmt.Errorf(
 			"%w: the shard has had %d or more elections since the archive's entry %d. Keep this archive, and back up into a new one",
 			ErrUnverifiedGap, ledger.MaxWriterCount, end.EntryCount))
 	}
@@ -140,14 +140,14 @@ func (w *Writer) checkSnapshot(shard *shardArchive, archived, snapshot *stateOut
 }
 
 // refuseSnapshot records err and returns it.
-func (s *shardArchive) refuseSnapshot(err error) error {
+func (s *shardFetcher) refuseSnapshot(err error) error {
 	s.refusal.Store(&refusal{err: err, checkedAt: time.Now()})
 	return err
 }
 
 // findFork returns the number of the first timeline after the one with number that starts before its predecessor's
 // end, or 0. A second restore of the same generation leaves one. Up to release 0.5, so did an abandoned restore and an accepted rollback.
-func (s *shardArchive) findFork(number uint64) uint64 {
+func (s *entryStore) findFork(number uint64) uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for index, t := range s.timelines[1:] {

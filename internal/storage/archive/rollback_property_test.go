@@ -74,13 +74,13 @@ func (r *rollbackRun) checkFetch() {
 	isRefused := false
 	r.updateArchive(r.directory, func(writer *Writer) {
 		for _, shard := range writer.shards {
-			before, end := shard.findReadableEnd()
+			before, end := shard.entries.findReadableEnd()
 			isPrefix := end.EntryCount == 0 || r.histories[shard.id][end]
 			err := writer.fetchShard(r.t.Context(), r.testCluster, shard)
 			if isPrefix && err != nil || !isPrefix && !errors.Is(err, ErrRolledBack) {
 				r.t.Fatalf("shard %d: the archive's end %+v is a prefix = %t, and the fetch returned %v", shard.id, end, isPrefix, err)
 			}
-			after, actual := shard.findReadableEnd()
+			after, actual := shard.entries.findReadableEnd()
 			if isPrefix {
 				end = r.shards[shard.id].Position()
 			}

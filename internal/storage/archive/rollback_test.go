@@ -51,11 +51,11 @@ func (c *testCluster) runForDuration(stepCount int, interval time.Duration) {
 func (c *testCluster) followFork(directory string) {
 	c.updateArchive(directory, func(writer *Writer) {
 		for _, shard := range writer.shards {
-			_, end := shard.findReadableEnd()
+			_, end := shard.entries.findReadableEnd()
 			if _, _, err := c.ReadEntries(c.t.Context(), shard.id, end); err == nil {
 				continue
 			}
-			file := testutil.Must(shard.downloadSnapshot(c.t.Context(), c))
+			file := testutil.Must(shard.fetcher.downloadSnapshot(c.t.Context(), c))
 			file.timeline.followsRollback = file.Position.Generation == end.Generation
 			testutil.RequireNoError(c.t, writer.addTimeline(shard, file))
 		}

@@ -1,225 +1,56 @@
 package archive
 
 import (
-	"errors"
 	"fmt"
-	"io"
-	"os"
 	"path/filepath"
-	"slices"
-	"sync"
-	"sync/atomic"
-	"time"
 
-	"github.com/zeebo/xxh3"
-
-	"github.com/novellastream/chunkpay/internal/ledger"
-	"github.com/novellastream/chunkpay/internal/storage/feed"
 	"github.com/novellastream/chunkpay/internal/storage/history"
 	"github.com/novellastream/chunkpay/internal/storage/references"
 )
 
-const (
-	historyDirectoryName = "history"
-	timelineNameFormat   = "timeline-%06d"
-	// snapshotNameFormat holds the entry count, generation and hash of a position.
-	snapshotNameFormat = "%020d-%d-%016x.snapshot"
-)
+const historyDirectoryName = "history"
 
-// segmentSize is the size of a file of entries. Tests lower it.
-var segmentSize int64 = 32 << 20
-
-// shardArchive is the part of an archive for one shard.
-type shardArchive struct {
+// shardDirectory identifies the directory of one shard. It never changes.
+type shardDirectory struct {
 	id, shardCount uint16
 	directory      string
 	// manifest is the archive's, as it was when the archive was opened.
 	manifest manifest
-	store    history.Store
-	spills   references.Store
-	// recentNotes holds the notes that Summarize has not fetched yet.
-	recentNotes history.Store
-	// discardedNotes holds the files of catalog.Discarded.
-	discardedNotes history.Store
-	// fetchMutex admits one fetch at a time, and guards notesEnd and the writes to recentNotes.
-	fetchMutex sync.Mutex
-	// notesEnd is the position up to which this process has fetched recent notes, or nil.
-	notesEnd *ledger.Position
-	// currentAsOf is the start of the last successful fetch, in Unix nanoseconds.
-	currentAsOf atomic.Int64
-	// refusal is set from a refused snapshot until the next successful fetch. It can be read while the disk hangs.
-	refusal atomic.Pointer[refusal]
-	// requiresDescent is set by an import that must keep every archived entry, even if a restore has discarded it.
-	requiresDescent bool
-	// historyTimeline is the number of the last timeline for whose start the history files have been fetched.
-	historyTimeline atomic.Uint64
-	// spillMutex is held by writeSpill.
-	spillMutex sync.Mutex
-	// indexer is created by the first update of the history.
-	indexer *indexer
-	// inventoryErr and catalogErr say why load had to derive either from the directory.
-	inventoryErr, catalogErr error
-	// inventoryMutex orders the writes of the inventory, and is taken before mutex.
-	inventoryMutex sync.Mutex
+}
 
-	// mutex guards the remaining fields, and the end of each timeline.
-	mutex sync.Mutex
-	// timelines and snapshots are sorted. timelines is never empty.
-	timelines []*timeline
-	snapshots []snapshotFile
-	// retainedFrom is the state before which retention has deleted the entries.
-	retainedFrom Cursor
-	// catalog is replaced, never modified.
-	catalog *catalog
-	// damage and historyGaps are what the last update of the history found.
-	damage      []string
-	historyGaps []history.Gap
+// shardArchive is the part of an archive for one shard. Each kind of file has its own store.
+type shardArchive struct {
+	*shardDirectory
+	entries *entryStore
+	history *historyStore
+	notes   *noteStore
+	spills  *spillStore
+
+	// The remaining fields are used only by a Writer.
+	fetcher *shardFetcher
+	// indexer is created by the first update of the history.
+	indexer  *indexer
+	findings shardFindings
 }
 
 func newShardArchive(archiveDirectory string, id uint16, content *manifest) *shardArchive {
 	directory := filepath.Join(archiveDirectory, fmt.Sprintf(shardNameFormat, id))
-	return &shardArchive{
-		id: id, shardCount: content.ShardCount, manifest: *content, directory: directory,
-		store:          history.Store{Directory: filepath.Join(directory, historyDirectoryName)},
-		recentNotes:    history.Store{Directory: filepath.Join(directory, "recent-notes")},
-		discardedNotes: history.Store{Directory: filepath.Join(directory, "discarded-notes")},
-		spills:         references.Store{Directory: filepath.Join(directory, "references")},
+	newStore := func(name string) history.Store { return history.Store{Directory: filepath.Join(directory, name)} }
+	shard := &shardDirectory{id: id, shardCount: content.ShardCount, manifest: *content, directory: directory}
+	s := &shardArchive{shardDirectory: shard, entries: &entryStore{shardDirectory: shard}}
+	s.history = &historyStore{shardDirectory: shard, store: newStore(historyDirectoryName), summaries: &summaryStore{shard}}
+	s.notes = &noteStore{
+		shardDirectory: shard, history: s.history, entries: s.entries,
+		recentNotes: newStore("recent-notes"), discardedNotes: newStore("discarded-notes"),
 	}
+	s.spills = &spillStore{shard: id, Store: references.Store{Directory: filepath.Join(directory, "references")}}
+	s.fetcher = &shardFetcher{shardDirectory: shard, entries: s.entries, notes: s.notes}
+	return s
 }
 
 func (s *shardArchive) load() error {
-	s.loadCatalog()
-	s.historyTimeline.Store(s.catalog.getFetched().Timeline)
-	return s.loadInventory()
-}
-
-type timeline struct {
-	number    uint64
-	directory string
-	log       *feed.Log
-	// end is the last position that was durable. A damaged log ends before it.
-	end ledger.Position
-	// followsRollback is true if the timeline repeats entry counts of the previous one within a generation.
-	// Only releases up to 0.5 added such timelines.
-	followsRollback bool
-}
-
-func (s *shardArchive) openTimeline(number uint64) (t *timeline, err error) {
-	t = &timeline{number: number, directory: filepath.Join(s.directory, fmt.Sprintf(timelineNameFormat, number))}
-	t.log, err = feed.OpenLog(t.directory, feed.LogOptions{SegmentSize: segmentSize})
-	return t, err
-}
-
-// extend raises the end of t to position.
-func (t *timeline) extend(position ledger.Position) {
-	if position.EntryCount > t.end.EntryCount {
-		t.end = position
-	}
-}
-
-type snapshotFile struct {
-	timeline *timeline
-	snapshotRecord
-}
-
-func (f snapshotFile) getCursor() Cursor { return Cursor{f.timeline.number, f.Position.EntryCount} }
-
-func (f snapshotFile) getPath() string {
-	return filepath.Join(f.timeline.directory, fmt.Sprintf(snapshotNameFormat, f.Position.EntryCount, f.Position.Generation, f.Position.Hash))
-}
-
-// isWrittenBefore reports whether the file exists and was written before limit.
-func (f snapshotFile) isWrittenBefore(limit time.Time) bool {
-	info, err := os.Stat(f.getPath())
-	return err == nil && info.ModTime().Before(limit)
-}
-
-// read verifies the file's checksum, if it has one, and then passes the file to consume.
-func (f snapshotFile) read(consume func(io.Reader) error) (err error) {
-	defer func() {
-		if err != nil {
-			err = fmt.Errorf("%s is damaged or missing, so the state after entry %d needs the entries before it: %w", f.getPath(), f.Position.EntryCount, err)
-		}
-	}()
-	input, err := os.Open(f.getPath())
-	if err != nil {
-		return err
-	}
-	defer input.Close()
-	if hasher := xxh3.New(); f.Checksum != 0 {
-		if _, err := io.Copy(hasher, input); err != nil || hasher.Sum64() != f.Checksum {
-			return errors.Join(err, fmt.Errorf("checksum is %d, expected %d", hasher.Sum64(), f.Checksum))
-		}
-		if _, err := input.Seek(0, io.SeekStart); err != nil {
-			return err
-		}
-	}
-	return consume(input)
-}
-
-func (s *shardArchive) listSnapshots() []snapshotFile {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return slices.Clone(s.snapshots)
-}
-
-// storeSnapshot writes the snapshot of t at position. It is not part of the archive before addSnapshot.
-func storeSnapshot(t *timeline, position ledger.Position, write func(io.Writer) error) (snapshotFile, error) {
-	file, hasher := snapshotFile{t, snapshotRecord{Position: position}}, xxh3.New()
-	err := writeFile(file.getPath(), func(output io.Writer) error { return write(io.MultiWriter(output, hasher)) })
-	file.Checksum = hasher.Sum64()
-	return file, err
-}
-
-// addSnapshot lists a result of storeSnapshot, and its timeline if that is new.
-func (s *shardArchive) addSnapshot(file snapshotFile) error {
-	t, position := file.timeline, file.Position
-	return s.editInventory(func() {
-		if !slices.Contains(s.timelines, t) {
-			s.timelines = append(s.timelines, t)
-		}
-		t.extend(position)
-		s.snapshots = slices.DeleteFunc(s.snapshots, func(other snapshotFile) bool { return other.getCursor() == file.getCursor() })
-		index := len(s.snapshots)
-		for index > 0 && s.snapshots[index-1].getCursor().isAfter(file.getCursor()) {
-			index--
-		}
-		s.snapshots = slices.Insert(s.snapshots, index, file)
-	})
-}
-
-func (s *shardArchive) removeSnapshot(file snapshotFile) error {
-	err := s.editInventory(func() {
-		s.snapshots = slices.DeleteFunc(s.snapshots, func(other snapshotFile) bool { return other == file })
-	})
-	if err != nil {
-		return err
-	}
-	return os.RemoveAll(file.getPath())
-}
-
-// findReadableEnd returns the last timeline, and the last position that it holds.
-func (s *shardArchive) findReadableEnd() (*timeline, ledger.Position) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	last := s.timelines[len(s.timelines)-1]
-	end := last.log.End()
-	for _, snapshot := range s.snapshots {
-		if snapshot.timeline == last && snapshot.Position.EntryCount > end.EntryCount {
-			end = snapshot.Position
-		}
-	}
-	if end.EntryCount == last.end.EntryCount && end.Hash == last.end.Hash {
-		// No checksum covers the generation of a record.
-		end = last.end
-	}
-	return last, end
-}
-
-// findEnd returns the last state that the shard's directory must hold.
-func (s *shardArchive) findEnd() (cursor Cursor, generation uint16) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	last := s.timelines[len(s.timelines)-1]
-	return Cursor{last.number, last.end.EntryCount}, last.end.Generation
+	s.history.loadCatalog()
+	content := s.history.getCatalog()
+	s.fetcher.historyTimeline.Store(content.getFetched().Timeline)
+	return s.entries.loadInventory(content.Indexed)
 }

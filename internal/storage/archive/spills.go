@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/ledger"
@@ -23,13 +24,15 @@ func (r *replayer) storeSpills() {
 // recordPendingSpills makes the replay fill r.pendingSpills.
 func (r *replayer) recordPendingSpills() {
 	r.pendingSpills = map[int]bool{}
-	r.recorder.OnSpill = func(index int, _ []byte) { r.pendingSpills[index] = r.cursor.isAfter(r.archive.getCatalog().Indexed) }
+	r.recorder.OnSpill = func(index int, _ []byte) {
+		r.pendingSpills[index] = r.cursor.isAfter(r.archive.history.getCatalog().Indexed)
+	}
 }
 
 func (r *replayer) writeSpills() (err error) {
 	for index, file := range r.newSpills {
 		if spills := r.state.ListSpills(); r.archive.spills.IsMissing(spills, index) {
-			err = errors.Join(err, r.archive.writeSpill(spills, index, file))
+			err = errors.Join(err, r.archive.spills.writeSpill(spills, index, file))
 		}
 	}
 	clear(r.newSpills)
@@ -59,20 +62,27 @@ func (r *replayer) readSpillsSince(cutoff time.Time) (files [][]byte) {
 	return files
 }
 
-// writeSpill orders the writes of a fetch and a replay, which may be of the same spill.
-func (s *shardArchive) writeSpill(spills []ledger.Spill, index int, file []byte) error {
-	s.spillMutex.Lock()
-	defer s.spillMutex.Unlock()
-	return s.spills.Write(spills, index, file)
+// spillStore holds the spills of one shard.
+type spillStore struct {
+	references.Store
+	shard uint16
+	// mutex orders the writes of a fetch and a replay, which may be of the same spill.
+	mutex sync.Mutex
+}
+
+func (s *spillStore) writeSpill(spills []ledger.Spill, index int, file []byte) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.Write(spills, index, file)
 }
 
 // fetchMissingSpills skips only the spills that no broker has. fetchSpills reports those, and asks for them again.
-func (s *shardArchive) fetchMissingSpills(ctx context.Context, source Source, spills []ledger.Spill) error {
+func (s *spillStore) fetchMissingSpills(ctx context.Context, source Source, spills []ledger.Spill) error {
 	for index, spill := range spills {
-		if !s.spills.IsMissing(spills, index) {
+		if !s.IsMissing(spills, index) {
 			continue
 		}
-		file, err := source.ReadSpill(ctx, s.id, references.FormatName(index, spill.Checksum))
+		file, err := source.ReadSpill(ctx, s.shard, references.FormatName(index, spill.Checksum))
 		if err == nil {
 			err = s.writeSpill(spills, index, file)
 		}
@@ -95,7 +105,7 @@ func (i *indexer) fetchSpills(ctx context.Context, source Source) error {
 		if _, damage := store.Read(spills, index); damage != nil {
 			file, err := source.ReadSpill(ctx, i.archive.id, references.FormatName(index, spill.Checksum))
 			if err == nil {
-				err = i.archive.writeSpill(spills, index, file)
+				err = i.archive.spills.writeSpill(spills, index, file)
 			}
 			if err != nil {
 				i.spillErrors[index] = errors.Join(damage, err)

@@ -98,13 +98,13 @@ func (w *Writer) Summarize(ctx context.Context, source Source) error {
 	}
 	err = forEachShard(w.shards, func(shard *shardArchive) error {
 		// An idle shard does not write its inventory, which may have been damaged.
-		err := errors.Join(restartErrors[shard.id], shard.editInventory(func() {}))
+		err := errors.Join(restartErrors[shard.id], shard.entries.editInventory(func() {}))
 		if fetchErrors[shard.id] == nil {
 			err = errors.Join(err, shard.indexer.updateHistory(ctx, source))
 		}
 		err = errors.Join(err, shard.indexer.applyErasures(), shard.deletePlainNames(w.Logger))
 		if shard.indexer.publishFindings(w.Logger); err == nil && w.Retention != 0 {
-			err = shard.deleteFilesBefore(time.Now().Add(-w.Retention))
+			err = shard.entries.deleteFilesBefore(time.Now().Add(-w.Retention), shard.indexer.cursor)
 		}
 		return errors.Join(err, shard.indexer.deleteExpiredNotes())
 	})
@@ -131,7 +131,7 @@ func (w *Writer) writeDueSnapshots(isFetched bool) error {
 // indexOrRestart starts a new timeline if damage keeps a replay from the end,
 // since no restore could reach the entries after it either.
 func (w *Writer) indexOrRestart(ctx context.Context, source Source, shard *shardArchive) error {
-	end, _ := shard.findEnd()
+	end, _ := shard.entries.findEnd()
 	if err := w.indexEntries(ctx, shard); err != nil {
 		return err
 	}
@@ -139,8 +139,8 @@ func (w *Writer) indexOrRestart(ctx context.Context, source Source, shard *shard
 		shard.indexer.checkStateFiles() // publishFindings reports the damage that remains.
 		return w.prepareDeletionOfPlainNames(ctx, shard)
 	}
-	shard.fetchMutex.Lock()
-	defer shard.fetchMutex.Unlock()
+	shard.fetcher.mutex.Lock()
+	defer shard.fetcher.mutex.Unlock()
 	_, err := w.startTimeline(ctx, source, shard)
 	return err
 }
@@ -155,7 +155,7 @@ func (w *Writer) indexEntries(ctx context.Context, s *shardArchive) error {
 			s.indexer.payments.after = cursors[s.id]
 		} else {
 			// An archive without graphs may have hours of entries since its snapshots.
-			s.indexer.payments.after = s.getCatalog().Indexed
+			s.indexer.payments.after = s.history.getCatalog().Indexed
 			if s.indexer.payments.after != (Cursor{}) {
 				s.indexer.startTime = time.Now()
 			}
@@ -173,7 +173,7 @@ func (w *Writer) indexEntries(ctx context.Context, s *shardArchive) error {
 }
 
 func (s *shardArchive) newIndexer() *indexer {
-	stored := s.getCatalog()
+	stored := s.history.getCatalog()
 	i := &indexer{
 		segments: stored.Segments, discarded: slices.Clip(stored.Discarded), snapshotDistance: minSnapshotDistance, notesVersion: notesVersion{itemCount: -1},
 		awaitsNotes: map[history.Segment]bool{}, fileErrors: map[history.Segment]error{},
@@ -206,12 +206,12 @@ func (s *shardArchive) newIndexer() *indexer {
 		return nil
 	}
 	i.recorder.OnClose = func(closed *history.ClosedSegment) {
-		awaitsNotes, err := s.deriveFile(closed)
+		awaitsNotes, err := s.notes.deriveFile(closed)
 		i.awaitsNotes[closed.Segment], i.err = i.awaitsNotes[closed.Segment] || awaitsNotes, errors.Join(i.err, err)
 	}
 	// The brokers' history usually supersedes the segment that this closes.
 	i.beforeGap = func() {
-		if i.onGap = nil; !i.archive.getCatalog().Indexed.isAfter(i.cursor) {
+		if i.onGap = nil; !i.archive.history.getCatalog().Indexed.isAfter(i.cursor) {
 			closed := slices.Clone(i.recorder.GetCatalog().Closed)
 			i.recorder.CloseSegment()
 			i.mergeSegments()
@@ -228,7 +228,7 @@ func (s *shardArchive) newIndexer() *indexer {
 
 // mergeSegments adds the recorder's closed segments to those of earlier days.
 func (i *indexer) mergeSegments() {
-	if i.archive.getCatalog().Indexed.isAfter(i.cursor) {
+	if i.archive.history.getCatalog().Indexed.isAfter(i.cursor) {
 		return // damage has ended the replay before the catalog's end
 	}
 	current := i.recorder.GetCatalog()
@@ -240,7 +240,7 @@ func (i *indexer) mergeSegments() {
 }
 
 func (i *indexer) storeCatalog() error {
-	content := *i.archive.getCatalog()
+	content := *i.archive.history.getCatalog()
 	content.Segments, content.Fetched = slices.Clone(i.segments), new(content.getFetched())
 	content.Discarded, content.MaxMillis, content.TimeSteps = slices.Clone(i.discarded), i.maxMillis, slices.Clone(i.timeSteps)
 	if i.fetched.isAfter(*content.Fetched) {
@@ -252,38 +252,39 @@ func (i *indexer) storeCatalog() error {
 	for index := range content.Segments {
 		content.Segments[index].AwaitsNotes = i.awaitsNotes[content.Segments[index].Segment]
 	}
-	return i.archive.storeCatalog(&content)
+	return i.archive.history.storeCatalog(&content)
 }
 
 // updateHistory fetches the files and notes that entries do not yield.
 func (i *indexer) updateHistory(ctx context.Context, source Source) error {
 	s, current := i.archive, i.recorder.GetCatalog()
-	segments := s.getCatalog().listSegments()
+	segments := s.history.getCatalog().listSegments()
 	if len(segments) > 0 {
 		// Reading one file in each round finds damage while the brokers still have a copy.
 		segment := segments[rand.IntN(len(segments))]
-		_, i.fileErrors[segment] = s.store.Read(segment)
+		_, i.fileErrors[segment] = s.history.store.Read(segment)
 	}
 	var fetchErr error
 	for _, segment := range segments {
-		if !s.store.HasFile(segment) {
-			_, i.fileErrors[segment] = s.store.Read(segment)
+		if !s.history.store.HasFile(segment) {
+			_, i.fileErrors[segment] = s.history.store.Read(segment)
 		}
 		if (i.awaitsNotes[segment] || i.fileErrors[segment] != nil) && slices.Contains(current.Closed, segment) {
 			fetchErr = errors.Join(fetchErr, i.fetchFile(ctx, source, segment, current.Erasures))
 		}
 	}
 	if fetchErr == nil {
-		s.historyTimeline.Store(i.cursor.Timeline)
+		s.fetcher.historyTimeline.Store(i.cursor.Timeline)
 		fetchErr = i.fetchOpenNotes(ctx, source, &current)
 	}
-	return errors.Join(fetchErr, i.fetchNames(ctx, source), i.fetchSpills(ctx, source), i.storeCatalog(), s.store.DeleteOthers(segments, current.Open.Start))
+	return errors.Join(fetchErr, i.fetchNames(ctx, source), i.fetchSpills(ctx, source), i.storeCatalog(),
+		s.history.store.DeleteOthers(segments, current.Open.Start))
 }
 
 // applyErasures also covers the files that the catalog does not list, such as those of an abandoned restore.
 func (i *indexer) applyErasures() error {
-	store, erasures := i.archive.store, i.recorder.GetCatalog().Erasures
-	segments := i.archive.getCatalog().listSegments()
+	store, erasures := i.archive.history.store, i.recorder.GetCatalog().Erasures
+	segments := i.archive.history.getCatalog().listSegments()
 	// An account that only the discarded history had cannot be erased, so a new timeline suffices.
 	if i.state.Status().ErasureCount != i.erasureCount || i.cursor.Timeline != i.cleanedTimeline {
 		if err := errors.Join(i.deleteDiscardedNotes(), i.eraseDiscardedNotes()); err != nil {
@@ -308,10 +309,10 @@ func (i *indexer) fetchFile(ctx context.Context, source Source, segment history.
 		return nil
 	}
 	if err == nil {
-		err = i.archive.store.Install(segment, data, erasures)
+		err = i.archive.history.store.Install(segment, data, erasures)
 	}
 	if err != nil {
-		return fmt.Errorf("fetch %s: %w", i.archive.store.GetPath(segment), err)
+		return fmt.Errorf("fetch %s: %w", i.archive.history.store.GetPath(segment), err)
 	}
 	delete(i.awaitsNotes, segment)
 	delete(i.fileErrors, segment)
@@ -322,7 +323,7 @@ func (i *indexer) fetchOpenNotes(ctx context.Context, source Source, current *hi
 	version := notesVersion{current.Open.Start.EntryCount, i.recorder.CountOpenItems(), len(current.Erasures)}
 	if version == i.notesVersion && i.checkOpenNotes() == nil {
 		i.fetched = i.cursor
-		return i.archive.deleteRecentNotes(current.Open.End)
+		return i.archive.fetcher.deleteRecentNotes(current.Open.End)
 	}
 	segment, records := current.Open, []history.Record(nil)
 	if version.itemCount > 0 {
@@ -338,11 +339,11 @@ func (i *indexer) fetchOpenNotes(ctx context.Context, source Source, current *hi
 			return nil // the brokers have closed or discarded the segment, and the next round files its notes
 		}
 	}
-	if err := i.archive.writeOpenNotes(segment, records); err != nil {
+	if err := i.archive.notes.writeOpenNotes(segment, records); err != nil {
 		return err
 	}
 	i.notesVersion, i.fetched = version, i.cursor
-	return i.archive.deleteRecentNotes(current.Open.End)
+	return i.archive.fetcher.deleteRecentNotes(current.Open.End)
 }
 
 // writeSnapshot also deletes the previous snapshot, unless that is the first of
@@ -351,7 +352,7 @@ func (i *indexer) writeSnapshot() error {
 	snapshot := i.recorder.Snapshot()
 	defer snapshot.Release()
 	snapshot.RemoveTexts()
-	earlier := slices.DeleteFunc(i.archive.listSnapshots(), func(file snapshotFile) bool {
+	earlier := slices.DeleteFunc(i.archive.entries.listSnapshots(), func(file snapshotFile) bool {
 		return file.timeline != i.timeline || !i.cursor.isAfter(file.getCursor())
 	})
 	file, err := storeSnapshot(i.timeline, snapshot.Position(), func(output io.Writer) error {
@@ -360,7 +361,7 @@ func (i *indexer) writeSnapshot() error {
 		return err
 	})
 	if err == nil {
-		err = i.archive.addSnapshot(file)
+		err = i.archive.entries.addSnapshot(file)
 	}
 	if err != nil || len(earlier) < 2 {
 		return err
@@ -369,5 +370,5 @@ func (i *indexer) writeSnapshot() error {
 	if previous.isWrittenBefore(time.Now().UTC().Truncate(24 * time.Hour)) {
 		return nil
 	}
-	return i.archive.removeSnapshot(previous)
+	return i.archive.entries.removeSnapshot(previous)
 }

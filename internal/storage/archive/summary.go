@@ -77,8 +77,11 @@ func readSummaryRow(input io.Reader) (row summaryRow, err error) {
 	return row, err
 }
 
+// summaryStore reads the summaries of one shard.
+type summaryStore struct{ *shardDirectory }
+
 // readSummary passes the cursor and the rows of the file name to read.
-func (s *shardArchive) readSummary(name string, read func(cursor Cursor, rows *io.SectionReader) error) (err error) {
+func (s *summaryStore) readSummary(name string, read func(cursor Cursor, rows *io.SectionReader) error) (err error) {
 	path := filepath.Join(s.directory, summaryDirectoryName, name)
 	defer func() {
 		if err != nil {
@@ -106,7 +109,7 @@ func (s *shardArchive) readSummary(name string, read func(cursor Cursor, rows *i
 }
 
 // findSummaries lists the directory, and returns the last cursor in any file.
-func (s *shardArchive) findSummaries() (records []summaryRecord, summarized Cursor, err error) {
+func (s *summaryStore) findSummaries() (records []summaryRecord, summarized Cursor, err error) {
 	names, err := listNames(filepath.Join(s.directory, summaryDirectoryName))
 	for _, name := range names {
 		date, isDay := strings.CutSuffix(name, summarySuffix)
@@ -127,7 +130,7 @@ func (s *shardArchive) findSummaries() (records []summaryRecord, summarized Curs
 	return records, summarized, err
 }
 
-func (s *shardArchive) readSummaryRows(record summaryRecord, read func(rows *io.SectionReader) error) error {
+func (s *summaryStore) readSummaryRows(record summaryRecord, read func(rows *io.SectionReader) error) error {
 	return s.readSummary(record.Date+summarySuffix, func(_ Cursor, rows *io.SectionReader) error {
 		if rows.Size() != record.Size || rows.Size()%summaryRowSize != 0 {
 			return fmt.Errorf("its rows have %d bytes, expected %d and a multiple of %d", rows.Size(), record.Size, summaryRowSize)
@@ -136,7 +139,7 @@ func (s *shardArchive) readSummaryRows(record summaryRecord, read func(rows *io.
 	})
 }
 
-func (s *shardArchive) verifySummary(record summaryRecord) error {
+func (s *summaryStore) verifySummary(record summaryRecord) error {
 	return s.readSummaryRows(record, func(rows *io.SectionReader) (err error) {
 		input := bufio.NewReaderSize(rows, 256<<10)
 		for count := rows.Size() / summaryRowSize; count > 0 && err == nil; count-- {
@@ -146,7 +149,7 @@ func (s *shardArchive) verifySummary(record summaryRecord) error {
 	})
 }
 
-func (s *shardArchive) findSummaryTotals(record summaryRecord, account payword.AccountID) (totals history.Totals, err error) {
+func (s *summaryStore) findSummaryTotals(record summaryRecord, account payword.AccountID) (totals history.Totals, err error) {
 	err = s.readSummaryRows(record, func(rows *io.SectionReader) (err error) {
 		sort.Find(int(rows.Size()/summaryRowSize), func(index int) int {
 			row, readErr := readSummaryRow(io.NewSectionReader(rows, int64(index)*summaryRowSize, summaryRowSize))

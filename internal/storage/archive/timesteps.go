@@ -33,7 +33,7 @@ func (i *indexer) raiseMaxMillis(timeMillis int64) {
 
 // addTimeStep skips a step that the catalog has already.
 func (i *indexer) addTimeStep(afterCount uint64) {
-	if i.maxMillis > 0 && i.cursor.isAfter(i.archive.getCatalog().Indexed) {
+	if i.maxMillis > 0 && i.cursor.isAfter(i.archive.history.getCatalog().Indexed) {
 		i.timeSteps = append(i.timeSteps, timeStep{i.cursor, afterCount, i.maxMillis})
 	}
 }
@@ -63,8 +63,8 @@ func (c *catalog) findMaxEarlierMillis(cursor Cursor, entryCount uint64) int64 {
 // a reader at after. It serves where the retention has deleted the timelines in between, which may have repeated the reader's entry counts.
 func (s *shardArchive) findStartOfUnread(after, end Cursor, segments []history.Segment) (startCount uint64, startMillis int64) {
 	startCount, startMillis = after.EntryCount, math.MaxInt64
-	for _, t := range s.timelines {
-		for _, step := range s.getCatalog().TimeSteps {
+	for _, t := range s.entries.timelines {
+		for _, step := range s.history.getCatalog().TimeSteps {
 			if step.Cursor.Timeline == t.number && t.number > after.Timeline && !step.Cursor.isAfter(end) {
 				if startCount = min(startCount, step.AfterCount); t.followsRollback {
 					startMillis = min(startMillis, step.MaxMillis)

@@ -36,7 +36,7 @@ func TestLatestEarlierTimeOutlastsTheRetention(t *testing.T) {
 	c.backUp(directory)
 
 	stored, earlierMillis := c.openArchive(directory), map[int64]int64{}
-	testutil.RequireEqual(t, "first retained timeline", stored.shards[shard].retainedFrom.Timeline, 1)
+	testutil.RequireEqual(t, "first retained timeline", stored.shards[shard].entries.retainedFrom.Timeline, 1)
 	testutil.Must(stored.ReplayWholeShard(t.Context(), shard, func(event *Event) {
 		if event.Kind == ledger.EventDeposited && event.Event.Reference == (op.Reference{byte(event.Amount)}) {
 			earlierMillis[event.Amount] = event.MaxEarlierMillis
