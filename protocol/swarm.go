@@ -72,6 +72,8 @@ type Welcome struct {
 	// PeersEnabled is false while the rollout excludes the account.
 	PeersEnabled bool
 	Parameters   Parameters
+	// ICEServers, in the extension, are the STUN and TURN servers that the operator provides.
+	ICEServers []ICEServer
 }
 
 // Type implements Message.
@@ -82,6 +84,17 @@ func (m *Welcome) Transcode(c *codec.Codec) {
 	c.Array(m.Account[:])
 	c.Bool(&m.PeersEnabled)
 	m.Parameters.Transcode(c)
+}
+
+// TranscodeExtension implements ExtendedMessage.
+func (m *Welcome) TranscodeExtension(c *codec.Codec) {
+	if c.HasSuffix(len(m.ICEServers) > 0) {
+		for index := range codec.List(c, "ICE servers", &m.ICEServers, MaxICEServers) {
+			m.ICEServers[index].Transcode(c)
+		}
+	} else if c.Decoding() {
+		m.ICEServers = nil
+	}
 }
 
 // Parameters are the cluster settings with which a payee checks a commitment.
