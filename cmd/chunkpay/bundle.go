@@ -25,7 +25,7 @@ func newBundleCommand() *cobra.Command {
 		GroupID: groupCluster,
 		Short:   "Pack the files that one role needs, for `chunkpay join` on its host",
 		Long: "Pack the configuration and the keys of one role, and no others, for `chunkpay join` on its host.\n" +
-			"NAME is broker-ID, gateway (any host of the pool), gateway-ID, origin or backup. The output is secret.",
+			"NAME is broker-ID, gateway (any host of the pool), gateway-ID, origin, stun or backup. The output is secret.",
 		Example: "  chunkpay bundle broker-1 | ssh root@db1 chunkpay join --service\n  chunkpay bundle gateway --output gateway.bundle",
 		Args:    cobra.ExactArgs(1),
 	}

@@ -22,7 +22,7 @@ func init() { registerCommand(newInitCommand) }
 func newInitCommand() *cobra.Command {
 	settings := config.NewCluster()
 	var brokerHosts, gatewayHosts []string
-	var listenHost, productionDirectory string
+	var listenHost, stunHost, productionDirectory string
 	command := &cobra.Command{
 		Use:     "init",
 		GroupID: groupCluster,
@@ -32,7 +32,7 @@ func newInitCommand() *cobra.Command {
 			"On each host, brokers take ports from 7100 and listed gateways from 7200, two for each process.\n" +
 			"Repeat a host to run several processes on it. Brokers on one host share a failure zone.",
 		Example: "  chunkpay init\n" +
-			"  chunkpay init --dir prod --brokers db1,db2,db3,db4 --pool peers.example.com:443\n" +
+			"  chunkpay init --dir prod --brokers db1,db2,db3,db4 --pool peers.example.com:443 --stun stun.example.com\n" +
 			"  chunkpay init --dir drill --drill-of prod",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -57,6 +57,7 @@ func newInitCommand() *cobra.Command {
 			if listenHost != "" {
 				settings.Origin.Listen = config.Node{Address: settings.Origin.Address, ListenHost: listenHost}.ListenAddress()
 			}
+			settings.STUN = buildSTUN(settings, stunHost, listenHost)
 			if err := cluster.Initialize(settings, getDirectory(command)); err != nil {
 				return err
 			}
@@ -66,6 +67,9 @@ func newInitCommand() *cobra.Command {
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Created %s: %d brokers, %s, %d shards of %d replicas.\n",
 				settings.ResolvePath(config.FileName), len(brokerHosts), gateways, settings.ShardCount, settings.ReplicaCount)
+			if addresses := settings.STUN.ListAddresses(); addresses != nil {
+				fmt.Fprintf(command.OutOrStdout(), "Viewers expect `chunkpay stun` at the UDP addresses %s and %s.\n", addresses[0], addresses[1])
+			}
 			return nil
 		},
 	}
@@ -74,14 +78,28 @@ func newInitCommand() *cobra.Command {
 	flags.StringSliceVar(&gatewayHosts, "gateways", []string{"127.0.0.1", "127.0.0.1"}, "host of each listed gateway")
 	flags.StringVar(&settings.GatewayPool.Address, "pool", "", "`host:port` at which viewers reach the gateway pool")
 	flags.StringVar(&settings.Origin.Address, "origin", "127.0.0.1:7080", "address of the bundled origin")
+	flags.StringVar(&stunHost, "stun", "", "`host` at which viewers reach the STUN server, or \"none\" (default: that of the pool or the first gateway)")
 	flags.StringVar(&listenHost, "listen-host", "", "host that every process binds, such as 0.0.0.0 (default: its own host)")
 	flags.Uint16Var(&settings.ShardCount, "shards", settings.ShardCount, "number of shards, which cannot change later")
 	flags.IntVar(&settings.ReplicaCount, "replicas", settings.ReplicaCount, "replicas of each shard: 1, 3 or 5, whatever the number of brokers")
 	flags.StringVar(&productionDirectory, "drill-of", "", "create an isolated cluster on loopback, for a restore drill of the cluster in this `directory`")
-	for _, name := range []string{"brokers", "gateways", "pool", "listen-host", "shards", "replicas"} {
+	for _, name := range []string{"brokers", "gateways", "pool", "stun", "listen-host", "shards", "replicas"} {
 		command.MarkFlagsMutuallyExclusive("drill-of", name)
 	}
 	return command
+}
+
+// buildSTUN returns the settings for the value of --stun.
+func buildSTUN(settings *config.Cluster, host, listenHost string) config.STUN {
+	if addresses := settings.ListPublicAddresses(); host == "" && len(addresses) > 0 {
+		host, _, _ = net.SplitHostPort(addresses[0]) // The validation of the settings reports an invalid address.
+	}
+	if host == "" || host == "none" {
+		return config.STUN{}
+	}
+	server := config.NewSTUN(host)
+	server.ListenHost = listenHost
+	return server
 }
 
 func assignPorts(hosts []string, firstPort int, listenHost string) []config.Node {

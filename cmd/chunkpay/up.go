@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -19,8 +20,8 @@ func newUpCommand() *cobra.Command {
 		Use:     "up",
 		GroupID: groupCluster,
 		Short:   "Run a cluster on this machine until Ctrl-C",
-		Long: "Run a cluster on this machine until Ctrl-C. The first run creates 3 brokers, 2 gateways and an\n" +
-			"origin on loopback; later runs keep their addresses and data.",
+		Long: "Run a cluster on this machine until Ctrl-C. The first run creates 3 brokers, 2 gateways, an\n" +
+			"origin and a STUN server on loopback; later runs keep their addresses and data.",
 		Example: "  chunkpay up\n  chunkpay up --dir staging",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -28,7 +29,7 @@ func newUpCommand() *cobra.Command {
 			if settings, err := config.Load(getDirectory(command)); err == nil && !settings.IsLocal() {
 				return fmt.Errorf("the cluster in %s has brokers on other hosts, and `up` runs only a cluster on loopback; pass --dir with another directory", settings.Directory)
 			}
-			running, err := cluster.Start(command.Context(), cluster.Options{Directory: getDirectory(command)})
+			running, err := cluster.Start(command.Context(), cluster.Options{Directory: getDirectory(command), HasSTUN: true})
 			if err != nil {
 				return err
 			}
@@ -62,6 +63,9 @@ func printAddresses(output io.Writer, running *cluster.Cluster) {
 		}
 	}
 	fmt.Fprintf(table, "origin\t%d\t%s\t\n", processIDs[cluster.Origin], running.Config.OriginURL())
+	if addresses := running.Config.STUN.ListAddresses(); addresses != nil {
+		fmt.Fprintf(table, "stun\t%d\tstun:%s\t\n", processIDs[cluster.STUN], strings.Join(addresses, " stun:"))
+	}
 	table.Flush()
 	fmt.Fprintf(output, "\nThe cluster is ready. Data and logs are in %s. Ctrl-C stops it.\n", running.Config.Directory)
 }

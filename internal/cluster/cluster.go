@@ -1,5 +1,5 @@
 // Package cluster runs a complete cluster on loopback, with one process for
-// each broker, gateway and origin, and injects faults into it.
+// each broker, gateway, origin and STUN server, and injects faults into it.
 package cluster
 
 import (
@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"net/netip"
 	"os"
 	"slices"
 	"sync"
@@ -24,6 +25,9 @@ import (
 // Origin is the identity of the origin process.
 var Origin = config.Identity{Role: config.RoleOrigin, ID: 1}
 
+// STUN is the identity of the STUN server's process.
+var STUN = config.Identity{Role: config.RoleSTUN, ID: 1}
+
 // Broker returns the identity of the broker with the given ID.
 func Broker(id uint16) config.Identity { return config.Identity{Role: config.RoleBroker, ID: id} }
 
@@ -33,7 +37,7 @@ func Gateway(id uint16) config.Identity { return config.Identity{Role: config.Ro
 // Options configure Start.
 type Options struct {
 	// Directory is the cluster directory. If it holds a cluster, Start reuses
-	// it and ignores BrokerCount, GatewayCount and Configure. If empty, Start
+	// it and ignores BrokerCount, GatewayCount, HasSTUN and Configure. If empty, Start
 	// uses a temporary directory that Stop removes.
 	Directory string
 	// Executable is the chunkpay binary. The default is the running program.
@@ -42,6 +46,8 @@ type Options struct {
 	BrokerCount, GatewayCount int
 	// ProcessesPerGateway defaults to 1. The processes of a gateway share its port.
 	ProcessesPerGateway int
+	// HasSTUN gives a new cluster a STUN server. Release 0.5.0 cannot read the configuration of such a cluster.
+	HasSTUN bool
 	// Partitionable routes connections to brokers through a proxy in this
 	// process, which Isolate and Block need.
 	Partitionable bool
@@ -111,13 +117,17 @@ func (c *Cluster) start(ctx context.Context) (err error) {
 
 func (c *Cluster) create() error {
 	brokerCount, gatewayCount := cmp.Or(c.options.BrokerCount, 3), cmp.Or(c.options.GatewayCount, 2)
-	addresses, err := c.ReserveAddresses(1 + 2*brokerCount + 2*gatewayCount)
+	addresses, err := c.ReserveAddresses(3 + 2*brokerCount + 2*gatewayCount)
 	if err != nil {
 		return err
 	}
 	settings := config.NewCluster()
 	settings.Origin.Address = addresses[0]
-	for pair := range slices.Chunk(addresses[1:], 2) {
+	if c.options.HasSTUN {
+		first, second := netip.MustParseAddrPort(addresses[1]), netip.MustParseAddrPort(addresses[2])
+		settings.STUN = config.STUN{Host: first.Addr().String(), Ports: []uint16{first.Port(), second.Port()}}
+	}
+	for pair := range slices.Chunk(addresses[3:], 2) {
 		nodes := &settings.Brokers
 		if len(settings.Brokers) == brokerCount {
 			nodes = &settings.Gateways
@@ -168,9 +178,13 @@ func (c *Cluster) holdUntilStop(lock io.Closer) {
 	c.locks = append(c.locks, lock)
 }
 
-// ListNodes returns the brokers, then the gateways, then the origin.
+// ListNodes returns the brokers, then the gateways, then the origin and any STUN server.
 func (c *Cluster) ListNodes() []config.Identity {
-	return slices.Concat(c.ListRole(config.RoleBroker), c.ListRole(config.RoleGateway), []config.Identity{Origin})
+	nodes := slices.Concat(c.ListRole(config.RoleBroker), c.ListRole(config.RoleGateway), []config.Identity{Origin})
+	if c.Config.STUN.Host != "" {
+		nodes = append(nodes, STUN)
+	}
+	return nodes
 }
 
 // ListRole returns the nodes of one role.

@@ -50,7 +50,7 @@ func (c *Cluster) RestartWith(identity config.Identity, executable string) error
 		return fmt.Errorf("start %v: it is running, or the cluster has stopped", identity)
 	}
 	command := exec.Command(executable, string(identity.Role), "--dir", c.Config.Directory)
-	if identity != Origin {
+	if identity != Origin && identity != STUN {
 		command.Args = append(command.Args, "--id", strconv.Itoa(int(identity.ID)))
 	}
 	if identity.Role == config.RoleGateway && c.options.ProcessesPerGateway > 1 {

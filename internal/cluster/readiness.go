@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/pion/stun/v4"
+
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/config"
 )
@@ -43,6 +45,9 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, identities ...config.Ident
 }
 
 func (c *Cluster) probeNode(client *http.Client, identity config.Identity) error {
+	if identity == STUN {
+		return probeSTUN(c.Config.STUN.ListListenAddresses()[0])
+	}
 	if identity == Origin {
 		connection, err := net.DialTimeout("tcp", c.Config.Origin.Address, probeTimeout)
 		if err != nil {
@@ -63,5 +68,22 @@ func (c *Cluster) probeNode(client *http.Client, identity config.Identity) error
 	if err == nil && response.StatusCode != http.StatusOK {
 		err = fmt.Errorf("%s: %s", response.Status, body)
 	}
+	return err
+}
+
+// probeSTUN waits for the reply to one binding request. An address without a host stands for loopback.
+func probeSTUN(address string) error {
+	connection, err := net.Dial("udp", address)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	if err := connection.SetDeadline(time.Now().Add(probeTimeout)); err != nil {
+		return err
+	}
+	if _, err := stun.MustBuild(stun.TransactionID, stun.BindingRequest).WriteTo(connection); err != nil {
+		return err
+	}
+	_, err = stun.New().ReadFrom(connection)
 	return err
 }

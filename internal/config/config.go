@@ -53,6 +53,8 @@ type Cluster struct {
 	Gateway     GatewaySettings `toml:"gateway"`
 	GatewayPool GatewayPool     `toml:"gateway_pool,omitempty"`
 	Monitoring  Monitoring      `toml:"monitoring,omitempty"`
+	STUN        STUN            `toml:"stun,omitempty"`
+	ICEServers  []ICEServer     `toml:"ice_servers,omitempty"`
 	Brokers     []Node          `toml:"brokers"`
 	Gateways    []Node          `toml:"gateways"`
 }

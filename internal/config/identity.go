@@ -19,6 +19,7 @@ const (
 const (
 	RoleOrigin Role = "origin"
 	RoleBackup Role = "backup"
+	RoleSTUN   Role = "stun"
 )
 
 // Identity names a node. Its text form, such as "broker-2", is the common name

@@ -33,7 +33,8 @@ func (c *Cluster) validate(unknownKeys []toml.Key) error {
 	case c.Login.Issuer == "" || c.Login.Audience == "" || c.Login.JWKS == "":
 		return fmt.Errorf("login.issuer (%q), login.audience (%q) and login.jwks (%q) must not be empty", c.Login.Issuer, c.Login.Audience, c.Login.JWKS)
 	}
-	return errors.Join(c.Restore.validate(), c.Payments.validate(), c.validateNodes(), c.Broker.validate(), c.Gateway.validate(), c.GatewayPool.validate(), c.Monitoring.validate())
+	return errors.Join(c.Restore.validate(), c.Payments.validate(), c.validateNodes(), c.Broker.validate(), c.Gateway.validate(), c.GatewayPool.validate(), c.Monitoring.validate(),
+		c.validateICEServers())
 }
 
 func (p *Payments) validate() error {

@@ -100,7 +100,7 @@ func newServer(ctx context.Context, options Options) (*Server, error) {
 	}
 	s.metrics = telemetry.NewMetrics(s.registry)
 	s.hub = hub.New(hub.Options{
-		Settings: &cluster.Gateway, ShardCount: cluster.ShardCount, Metrics: s.metrics,
+		Settings: &cluster.Gateway, ShardCount: cluster.ShardCount, Metrics: s.metrics, ICEServers: cluster.ListICEServers(),
 		VerifyLogin: logins.verifyLogin, PeerTicketKey: peerTicketKey, ReadClock: clock.Now,
 		FrozenListTimeout: 3 * time.Second, // Long enough for an election.
 	})

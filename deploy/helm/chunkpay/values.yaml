@@ -27,3 +27,15 @@ gateway:
     type: LoadBalancer
     port: 443
     annotations: {}
+
+stun:
+  # With 0, the chart has no STUN server.
+  count: 2
+  resources:
+    requests: {cpu: "1", memory: 64Mi}
+  service:
+    # The load balancer must keep the viewers' addresses and ports.
+    type: LoadBalancer
+    # These are stun.ports of chunkpay.toml.
+    ports: [7400, 7401]
+    annotations: {}

@@ -19,16 +19,16 @@ const backupEnvironmentName, backupTokenVariable = "backup.env", "CHUNKPAY_ADMIN
 // entitlementKeyPattern matches the public keys with which the origin verifies entitlements.
 const entitlementKeyPattern = "keys/ledger-*.pub"
 
-// ParseName parses broker-ID, gateway-ID, gateway (a host of the pool), origin or backup.
+// ParseName parses broker-ID, gateway-ID, gateway (a host of the pool), origin, stun or backup.
 func ParseName(name string) (config.Identity, error) {
 	switch role := config.Role(name); role {
-	case config.RoleGateway, config.RoleOrigin, config.RoleBackup:
+	case config.RoleGateway, config.RoleOrigin, config.RoleSTUN, config.RoleBackup:
 		return config.Identity{Role: role}, nil
 	default:
 	}
 	identity, err := config.ParseIdentity(name)
 	if err != nil {
-		return identity, fmt.Errorf("name %q is not broker-ID, gateway, gateway-ID, origin or backup", name)
+		return identity, fmt.Errorf("name %q is not broker-ID, gateway, gateway-ID, origin, stun or backup", name)
 	}
 	return identity, nil
 }
@@ -71,9 +71,11 @@ func listPrivilegedKeys(directory string) (names []string) {
 }
 
 // isPublic reports whether the internet reaches the processes of role.
-func isPublic(role config.Role) bool { return role == config.RoleGateway || role == config.RoleOrigin }
+func isPublic(role config.Role) bool {
+	return role == config.RoleGateway || role == config.RoleOrigin || role == config.RoleSTUN
+}
 
-// CheckPublicRole returns an error if a gateway or an origin could read a
+// CheckPublicRole returns an error if a role that the internet reaches could read a
 // privileged key. The roles of a local cluster share one directory.
 func CheckPublicRole(cluster *config.Cluster, role config.Role) error {
 	if names := listPrivilegedKeys(cluster.Directory); !cluster.IsLocal() && len(names) > 0 {

@@ -32,6 +32,8 @@ type Options struct {
 	Settings   *config.GatewaySettings
 	ShardCount uint16
 	Metrics    *telemetry.Metrics
+	// ICEServers are named in each Welcome.
+	ICEServers []protocol.ICEServer
 	// PeerTicketKey signs each protocol.Ticket.
 	PeerTicketKey ed25519.PrivateKey
 	// ReadClock returns the time on which the brokers agree. The default is time.Now.

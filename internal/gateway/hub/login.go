@@ -111,5 +111,7 @@ func (a *authenticator) attachAccount(v *viewer, id payword.AccountID) *protocol
 func (h *Hub) hasLoginExpired(v *viewer) bool { return h.wallTime.Unix() >= v.loginExpiresAt }
 
 func (a *authenticator) sendWelcome(v *viewer, requestID uint32) {
-	a.hub.outbox.sendMessage(v, requestID, &protocol.Welcome{Account: v.account.ID, PeersEnabled: v.peersEnabled, Parameters: a.hub.metadata.Parameters})
+	a.hub.outbox.sendMessage(v, requestID, &protocol.Welcome{
+		Account: v.account.ID, PeersEnabled: v.peersEnabled, Parameters: a.hub.metadata.Parameters, ICEServers: a.hub.ICEServers,
+	})
 }
