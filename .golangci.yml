@@ -27,6 +27,7 @@ linters:
           allow:
             - github.com/novellastream/chunkpay/internal/base
             - github.com/novellastream/chunkpay/internal/viewer/loadhooks
+            - github.com/novellastream/chunkpay/internal/viewer/timing
           deny: &other-internal-packages
             - pkg: github.com/novellastream/chunkpay/internal/
               desc: this layer may not import it; see docs/architecture.md

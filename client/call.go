@@ -8,10 +8,6 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// maxRequestRetryDelay is the ceiling whose mean delay is ExchangeInterval. In a long outage,
-// a request is thus repeated no more often than the periodic frame is sent.
-const maxRequestRetryDelay = ExchangeInterval * 8 / 5
-
 // Call sends any request of the viewer protocol and decodes its reply. It repeats
 // the request unchanged after a retryable refusal or a lost connection. The error
 // is an *Error; if ctx ends first, it has CodeUnknown and also wraps ctx.Err().
@@ -41,8 +37,7 @@ func (n *connection) call(ctx context.Context, message, reply Message, once bool
 		return Timing{}, protocol.Errorf(protocol.CodeTooLarge, "request has %d bytes, maximum %d", size, protocol.MaxFrameSize)
 	}
 	pending.once = once
-	n.env.schedule(now)
-	if err := n.waitUntil(ctx, func() bool { return done }); err != nil {
+	if err := n.waitUrgently(ctx, func() bool { return done }); err != nil {
 		return pending.Timing, fmt.Errorf("%w: %w", protocol.NewError(CodeUnknown), err)
 	}
 	if refusal != nil {
@@ -70,8 +65,9 @@ func (n *connection) handleReply(pending *request, message protocol.RawMessage, 
 	if refusal.Reason == protocol.CodeOverloaded {
 		n.env.pairing.pause(refusal.RetryAfter(), now)
 	}
-	pending.id = 0
-	ceiling := requestBackoff.findOutageCeiling(pending.AttemptCount, now.Sub(findLatest(pending.SentAt, n.link.openedAt)), maxRequestRetryDelay)
+	n.env.recordRefusal(refusal.Reason, pending.attemptAt, now)
+	pending.id, pending.isRefused = 0, true
+	ceiling := requestBackoff.findOutageCeiling(pending.AttemptCount, now.Sub(findLatest(pending.SentAt, n.link.openedAt)), ExchangeInterval)
 	pending.attemptAt = now.Add(drawJitteredDelay(ceiling, refusal.RetryAfter()))
 	return refusal
 }

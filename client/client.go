@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/viewer/timing"
 	"github.com/novellastream/chunkpay/payword"
 )
 
@@ -42,8 +43,9 @@ type environment struct {
 	welcome  Welcome
 	requests requestQueue
 	pairing  pairingGate
-	// exchangeAt is when the periodic frame is due.
-	exchangeAt time.Time
+	// times says when to send and to dial, given the result of findUrgency.
+	times       timing.Schedule
+	findUrgency func() timing.Urgency
 	// backlogNotBefore delays the frames that the application does not wait for, after congestion.
 	backlogNotBefore time.Time
 	// balance is that of the most recent reply, if hasBalance is set.
@@ -64,6 +66,7 @@ func New(config Config) (*Client, error) {
 	c := new(Client)
 	env, now := &c.environment, time.Now()
 	c.config = config
+	env.times, env.findUrgency = timing.NewSchedule(rand.Uint64()), c.findUrgency
 	c.wallet = wallet{env: env, collectContents: c.collectWalletContents, storeLock: make(chan struct{}, 1)}
 	contents, err := c.wallet.open()
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/viewer/timing"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -91,6 +92,12 @@ type connection struct {
 	connectNotBefore time.Time
 	// disconnectedUntil is the end of the last Disconnect.
 	disconnectedUntil time.Time
+	// hadUnansweredFrame is set if the last link has ended with a request in flight.
+	hadUnansweredFrame bool
+	// waiterCount is the number of calls in waitUrgently.
+	waiterCount int
+	// hasLoggedIn is set by the first login, and isAwaitingDial while maintainLink waits for findDialTime.
+	hasLoggedIn, isAwaitingDial bool
 }
 
 // Disconnect simulates the loss of the service: it drops the connection and
@@ -100,6 +107,7 @@ func (c *Client) Disconnect(duration time.Duration) {
 	defer c.mutex.Unlock()
 	now := time.Now()
 	c.connection.connectNotBefore, c.connection.disconnectedUntil = now.Add(duration), now.Add(duration)
+	c.applyEvent(timing.DialRequested{}, now)
 	c.scheduleAt(now, now) // The timer wakes maintainLink.
 	c.connection.dropLink(errDisconnectCalled)
 	if cancel := c.connection.replacer.cancel; cancel != nil {
@@ -120,7 +128,7 @@ func (n *connection) waitUntil(ctx context.Context, condition func() bool) error
 
 func (n *connection) waitForLogin(ctx context.Context) error {
 	var refusal *Error
-	err := n.waitUntil(ctx, func() bool { return n.isLoggedIn() || errors.As(n.lastErr, &refusal) && !refusal.Reason.Retryable() })
+	err := n.waitUrgently(ctx, func() bool { return n.isLoggedIn() || errors.As(n.lastErr, &refusal) && !refusal.Reason.Retryable() })
 	if err != nil || n.isLoggedIn() {
 		return err
 	}
@@ -132,18 +140,41 @@ func (n *connection) maintainLink() {
 	n.env.mutex.Lock()
 	defer n.env.mutex.Unlock()
 	for !n.env.isStopped() {
-		if notBefore := n.connectNotBefore; time.Until(notBefore) > 0 {
-			n.sleep(time.Until(notBefore), func() bool { return !n.connectNotBefore.Equal(notBefore) })
-			continue
+		if n.waitForDialTime() != nil {
+			return
 		}
 		failure := n.serveLinks()
 		n.env.dispatch()
 		if !errors.Is(failure.err, errDisconnectCalled) && !n.env.isStopped() {
 			n.env.config.Logger.Debug("no gateway connection", "error", failure.err, "failure_count", n.dialPacer.failureCount)
 			addressCount, now := len(n.gateways.listAddresses()), time.Now()
-			n.connectNotBefore = findLatest(n.connectNotBefore, now.Add(n.dialPacer.recordFailure(failure, addressCount, now)))
+			delay := n.dialPacer.recordFailure(failure, addressCount, now)
+			n.connectNotBefore = findLatest(n.connectNotBefore, now.Add(delay))
+			if delay > 0 {
+				n.env.applyEvent(timing.LinkLost{HasUnansweredFrame: failure.wasLoggedIn && n.hadUnansweredFrame}, now)
+			}
 		}
 	}
+}
+
+func (n *connection) findDialTime() time.Time {
+	return n.env.times.FindDialTime(n.connectNotBefore, n.env.findUrgency())
+}
+
+// findDialDeadline returns when the timer must wake maintainLink, or zero.
+func (n *connection) findDialDeadline() time.Time {
+	if !n.isAwaitingDial {
+		return time.Time{}
+	}
+	return n.findDialTime()
+}
+
+// waitForDialTime releases mutex until a dial is due. It returns an error if the client stops.
+func (n *connection) waitForDialTime() error {
+	n.isAwaitingDial = true
+	defer func() { n.isAwaitingDial = false }()
+	n.env.schedule(time.Now())
+	return n.env.waitUntil(n.env.lifetime, func() bool { return !n.findDialTime().After(time.Now()) })
 }
 
 // serveLinks dials, and reads the link and each of its replacements. It returns why none is left.
@@ -285,6 +316,7 @@ func (n *connection) dropLink(cause error) {
 		return
 	}
 	n.link, n.lastErr = nil, cause
+	n.hadUnansweredFrame = !n.env.requests.findOldestAttempt().IsZero()
 	_ = link.conn.Close() // The connection is discarded in either case.
 	n.env.requests.requeueRequests(cause, time.Now())
 	if link.loggedIn && !n.env.isStopped() {

@@ -137,10 +137,10 @@ func TestAudienceReturnsSpreadOutAfterAnOutage(t *testing.T) {
 		advanceTime(time.Minute)
 		f.Update(func() { f.RefuseDial, f.Dials = nil, nil })
 		advanceTime(time.Second)
-		if dialCount := f.countDials(); dialCount > len(clients)/2 {
+		if dialCount := f.countDials(); dialCount > len(clients)/8 {
 			t.Errorf("%d of %d clients returned in the first second", dialCount, len(clients))
 		}
-		advanceTime(time.Minute / 4)
+		advanceTime(ExchangeInterval)
 		for index, client := range clients {
 			testutil.RequireEqual(t, fmt.Sprint("Connected of client ", index), client.Connected(), true)
 		}

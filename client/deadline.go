@@ -3,25 +3,14 @@ package client
 import (
 	"math/rand/v2"
 	"time"
+
+	"github.com/novellastream/chunkpay/internal/viewer/timing"
 )
 
 // findEarliest returns the earliest of deadlines. Zero stands for no deadline.
-func findEarliest(deadlines ...time.Time) time.Time {
-	var earliest time.Time
-	for _, deadline := range deadlines {
-		if !deadline.IsZero() && (earliest.IsZero() || deadline.Before(earliest)) {
-			earliest = deadline
-		}
-	}
-	return earliest
-}
+func findEarliest(deadlines ...time.Time) time.Time { return timing.FindEarliest(deadlines...) }
 
-func findLatest(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
-	}
-	return b
-}
+func findLatest(a, b time.Time) time.Time { return timing.FindLatest(a, b) }
 
 func isDue(deadline, now time.Time) bool { return !deadline.IsZero() && !deadline.After(now) }
 

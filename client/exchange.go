@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/viewer/timing"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -12,7 +13,7 @@ import (
 // ExchangeInterval is the longest that deferred work waits for a frame. It is just below
 // the silence after which a gateway sends Ping, which would cost a further frame.
 // Searches, announcements, chains, releases, ticket renewals and redemptions can be deferred.
-const ExchangeInterval = 55 * time.Second
+const ExchangeInterval = timing.Period
 
 // reannounceSpread spreads the announcements of an audience whose sharing is enabled at once.
 const reannounceSpread = 20 * time.Second
@@ -20,8 +21,8 @@ const reannounceSpread = 20 * time.Second
 // scheduleRedemption sets the timer for a redemption that is due at deadline, and that the
 // periodic frame may take earlier.
 func (e *environment) scheduleRedemption(deadline, now time.Time) {
-	if isDue(deadline, e.exchangeAt.Add(ExchangeInterval)) {
-		deadline = findEarliest(deadline, e.exchangeAt)
+	if isDue(deadline, e.times.PeriodicAt().Add(ExchangeInterval)) {
+		deadline = findEarliest(deadline, e.times.PeriodicAt())
 	}
 	e.scheduleAt(deadline, now)
 }
@@ -71,12 +72,12 @@ func (c *Client) appendMessages(frame []byte, now time.Time) []byte {
 // findExchangeDeadline returns when deferred work forces a frame, or zero. redeemAt is the
 // deadline of the next redemption.
 func (c *Client) findExchangeDeadline(redeemAt time.Time) time.Time {
-	hasWork := isDue(redeemAt, c.exchangeAt.Add(ExchangeInterval)) || c.swarm.hasDeferredWork() ||
+	hasWork := isDue(redeemAt, c.times.PeriodicAt().Add(ExchangeInterval)) || c.swarm.hasDeferredWork() ||
 		c.opener.hasDeferredChain() || len(c.opener.join.unadopted) > 0
 	if !hasWork || c.closing {
 		return time.Time{}
 	}
-	return c.exchangeAt
+	return c.times.PeriodicAt()
 }
 
 // startDeferredWork adds the deferred requests to a frame that is being sent, and starts
@@ -86,9 +87,9 @@ func (c *Client) startDeferredWork(now time.Time) {
 	c.opener.startOpen(now)
 	// The frame takes the redemptions that are due within maxTokenAge/2, and replaces the periodic one.
 	horizon := c.redeemer.maxTokenAge / 2
-	if isDue(c.exchangeAt, now) {
+	if isDue(c.times.PeriodicAt(), now) {
 		horizon = ExchangeInterval
 	}
 	c.redeemer.startRedemptions(now, now.Add(horizon))
-	c.exchangeAt = now.Add(ExchangeInterval)
+	c.applyEvent(timing.FrameSent{}, now)
 }

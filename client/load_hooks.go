@@ -5,6 +5,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/sys/prefetch"
 	"github.com/novellastream/chunkpay/internal/viewer/loadhooks"
+	"github.com/novellastream/chunkpay/internal/viewer/timing"
 )
 
 func init() {
@@ -17,7 +18,7 @@ func init() {
 func (c *Client) advanceExchange(at time.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.exchangeAt = findEarliest(c.exchangeAt, at)
+	c.applyEvent(timing.PeriodShortened{EndAt: at}, time.Now())
 	c.schedule(time.Now())
 }
 
@@ -31,7 +32,7 @@ func prefetchPayment(downloader *Client, payer *Payer, uploader *Client, payee *
 	prefetch.Value(&downloader.stats)
 	prefetch.Value(&uploader.config.Policy)
 	prefetch.Value(&uploader.welcome.Parameters.SpendWindowSeconds)
-	prefetch.Value(&uploader.exchangeAt)
+	prefetch.Value(&uploader.times)
 	prefetch.Value(&uploader.earner)
 	prefetch.Value(&uploader.redeemer)
 	prefetch.Value(&uploader.wallet)

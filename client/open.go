@@ -70,7 +70,11 @@ func (o *opener) findDeadline() (deadline time.Time) {
 	}
 	deadline = o.findJoinDeadline()
 	for _, payer := range o.payers {
-		deadline = findEarliest(deadline, payer.openDueAt)
+		if payer.refusal != nil && !payer.openDueAt.IsZero() {
+			deadline = findEarliest(deadline, o.env.findRetryTime(payer.openDueAt))
+		} else {
+			deadline = findEarliest(deadline, payer.openDueAt)
+		}
 	}
 	if !deadline.IsZero() && !o.hasSession() && deadline.Before(o.sessionNotBefore) {
 		return o.sessionNotBefore
@@ -207,7 +211,7 @@ func (o *opener) completeOpen(orders []chainOrder, reply *protocol.Opened, timin
 		}
 		return
 	}
-	defer o.planRefusedOrders(orders, timing.DoneAt)
+	defer o.planRefusedOrders(orders, timing)
 	if refusal != nil {
 		for index := range orders {
 			o.completeOrder(&orders[index], nil, timing, refusal)
@@ -223,7 +227,7 @@ func (o *opener) completeOpen(orders []chainOrder, reply *protocol.Opened, timin
 }
 
 // planRefusedOrders makes the refused chains of an Open due again, all at one time.
-func (o *opener) planRefusedOrders(orders []chainOrder, now time.Time) {
+func (o *opener) planRefusedOrders(orders []chainOrder, timing Timing) {
 	var refused []*Payer
 	for index := range orders {
 		if payer := orders[index].payer; payer.refusal != nil {
@@ -235,7 +239,8 @@ func (o *opener) planRefusedOrders(orders []chainOrder, now time.Time) {
 		return
 	}
 	o.refusedOpenCount++
-	retryAt := now.Add(drawRefusalDelay(refused[0].refusal.Reason, o.refusedOpenCount))
+	o.env.recordRefusal(refused[0].refusal.Reason, timing.SentAt, timing.DoneAt)
+	retryAt := timing.DoneAt.Add(drawRefusalDelay(refused[0].refusal.Reason, o.refusedOpenCount))
 	for _, payer := range refused {
 		payer.openDueAt = retryAt
 	}

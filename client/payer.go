@@ -140,7 +140,7 @@ func (c *Client) NewStandbyPayer(candidate Candidate, notify func()) *Payer {
 	payer := c.opener.newPayer(candidate, notify)
 	payer.isDeferred = true
 	if c.connection.link != nil {
-		c.scheduleAt(c.exchangeAt, now)
+		c.scheduleAt(c.times.PeriodicAt(), now)
 	}
 	return payer
 }

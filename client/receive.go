@@ -95,7 +95,7 @@ func (n *connection) handleWelcome(message protocol.RawMessage, now time.Time) e
 	if err := n.host.handleWelcome(welcome, n.link.loggedIn && n.link.refreshingLogin, now); err != nil {
 		return err
 	}
-	n.lastErr = nil
+	n.lastErr, n.hasLoggedIn = nil, true
 	n.gateways.isConfirmed = n.gateways.isConfirmed || n.link.address == n.gateways.configuredAddress
 	n.link.loggedIn, n.link.refreshingLogin = true, false
 	queueCallback(n.env, n.env.config.Handlers.Connected, welcome)

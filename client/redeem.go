@@ -82,8 +82,7 @@ func (c *Client) Flush(ctx context.Context) error {
 	now := time.Now()
 	c.redeemer.flush(now)
 	c.backlogNotBefore = time.Time{}
-	c.schedule(now)
-	err := c.connection.waitUntil(ctx, func() bool { return !c.hasCallbacks() && c.redeemer.isFlushed(now) })
+	err := c.connection.waitUrgently(ctx, func() bool { return !c.hasCallbacks() && c.redeemer.isFlushed(now) })
 	return errors.Join(err, c.redeemer.takeLoss())
 }
 
@@ -248,7 +247,7 @@ func (r *redeemer) findClaimDeadline(claim *claim) time.Time {
 	case claim.isStored && r.storedNotBefore.After(findLatest(claim.retryAt, claim.unsentSince)):
 		return r.storedNotBefore
 	case !claim.retryAt.IsZero():
-		return claim.retryAt
+		return r.env.findRetryTime(claim.retryAt)
 	case claim.source == SourceWallet:
 		return claim.unsentSince
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/viewer/timing"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -15,13 +16,10 @@ import (
 // each pair. So the client keeps a failing link, makes one speculative dial, and moves only
 // if the new link works. journal/decisions/overload.md has the measurements.
 const (
-	// requestFailoverDelay is the time for which a request has had no reply, or only
-	// CodeUnavailable and CodeUnknown, when that dial starts. A gateway answers within 2 s.
-	requestFailoverDelay = 3 * time.Second
-	// loginFailoverDelay is the same time for a dial and its login.
+	requestFailoverDelay = timing.AwaitedFailoverDelay
+	// loginFailoverDelay is the time for which a dial and its login have had no reply when that dial starts.
 	loginFailoverDelay = 2 * time.Second
-	// replyTimeout replaces requestFailoverDelay while other frames keep arriving.
-	replyTimeout = 30 * time.Second
+	replyTimeout       = timing.ReplyTimeout
 	// singleSYNTimeout ends a TCP handshake before its first retransmission. A congested
 	// network fails it, at the cost of one packet.
 	singleSYNTimeout = 900 * time.Millisecond
@@ -77,26 +75,19 @@ func (o *outage) recordReply(pending *request, sentAt time.Time, refusal *Error,
 	}
 }
 
-// findOutageDeadline returns when the link's outage has lasted too long, or zero.
-func (n *connection) findOutageDeadline() time.Time {
-	o := &n.link.outage
-	if o.lastRequest == nil {
-		return time.Time{}
+func (n *connection) describeLink() timing.LinkStatus {
+	outage := &n.link.outage
+	return timing.LinkStatus{
+		ReceivedAt: n.link.receivedAt, OldestSentAt: n.env.requests.findOldestAttempt(),
+		OutageStartedAt: outage.startedAt, OutageConfirmedAt: outage.lastFailedAt,
+		IsRetrying: slices.Contains(n.env.requests.requests, outage.lastRequest),
 	}
-	deadline := o.startedAt.Add(requestFailoverDelay)
-	if o.lastFailedAt.Before(deadline) && !slices.Contains(n.env.requests.requests, o.lastRequest) {
-		return time.Time{} // No retry will show whether the outage has ended.
-	}
-	return deadline
 }
 
 // findSilenceDeadline returns when a request has waited too long for any frame, or zero.
 func (n *connection) findSilenceDeadline() time.Time {
-	sentAt := n.env.requests.findOldestAttempt()
-	if sentAt.IsZero() {
-		return time.Time{}
-	}
-	return findLatest(sentAt, n.link.receivedAt).Add(requestFailoverDelay)
+	status := n.describeLink()
+	return status.FindSilenceTime()
 }
 
 // findFailoverDeadline returns when the link, or the dial in progress, counts as failing, or zero.
@@ -104,11 +95,8 @@ func (n *connection) findFailoverDeadline() time.Time {
 	if !n.isLoggedIn() {
 		return n.loginFailoverAt
 	}
-	deadline := findEarliest(n.link.receivedAt.Add(protocol.IdleTimeout), n.findSilenceDeadline(), n.findOutageDeadline())
-	if sentAt := n.env.requests.findOldestAttempt(); !sentAt.IsZero() {
-		deadline = findEarliest(deadline, sentAt.Add(replyTimeout))
-	}
-	return deadline
+	status := n.describeLink()
+	return status.FindFailoverTime(n.env.findUrgency())
 }
 
 // findReplacementDeadline returns when the next speculative dial starts, or zero.

@@ -216,8 +216,10 @@ func TestConfiguredAddressNeedsNoDirectory(t *testing.T) {
 		completeExchange()
 		f.Update(func() { f.RefuseDial = func(address string) bool { return address == "a:1" } })
 		conn.Close()
-		advanceTime(time.Second)
-		testutil.RequireEqual(t, "Connected", client.Connected(), true)
+		completeExchange()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		testutil.RequireNoError(t, client.WaitConnected(ctx))
 		testutil.RequireEqual(t, "last address", f.Dials[len(f.Dials)-1].Address, "b:1")
 	})
 }

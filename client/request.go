@@ -22,6 +22,8 @@ type request struct {
 	complete func(timing Timing, refusal *Error)
 	// once completes the request after its first attempt, whatever the outcome.
 	once bool
+	// isRefused is set if the last attempt was refused. The next need not force a frame at attemptAt.
+	isRefused bool
 	// id identifies the attempt in flight, or is 0.
 	id uint32
 	// attemptAt is when the attempt in flight left, or else when the next may.
@@ -83,10 +85,14 @@ func (q *requestQueue) findRequest(id uint32) *request {
 	return nil
 }
 
-// findRequestDeadline returns the time of the next attempt, or zero.
-func (q *requestQueue) findRequestDeadline() (deadline time.Time) {
-	for _, pending := range q.requests {
-		if pending.id == 0 {
+// findRequestDeadline returns when a request forces a frame, or zero.
+func (e *environment) findRequestDeadline() (deadline time.Time) {
+	for _, pending := range e.requests.requests {
+		switch {
+		case pending.isInFlight():
+		case pending.isRefused:
+			deadline = findEarliest(deadline, e.findRetryTime(pending.attemptAt))
+		default:
 			deadline = findEarliest(deadline, pending.attemptAt)
 		}
 	}
@@ -111,7 +117,7 @@ func (q *requestQueue) appendRequests(frame []byte, now time.Time) []byte {
 		if pending.AttemptCount++; pending.AttemptCount == 1 {
 			pending.SentAt = now
 		}
-		pending.id, pending.attemptAt = q.allocateRequestID(), now
+		pending.id, pending.attemptAt, pending.isRefused = q.allocateRequestID(), now, false
 		binary.LittleEndian.PutUint32(pending.encoded[1:], pending.id)
 		frame = append(frame, pending.encoded...)
 	}
@@ -137,6 +143,6 @@ func (q *requestQueue) requeueRequests(cause error, now time.Time) {
 // advanceRetries ends the back-off of every request.
 func (q *requestQueue) advanceRetries(now time.Time) {
 	for _, pending := range q.requests {
-		pending.attemptAt = findEarliest(pending.attemptAt, now)
+		pending.attemptAt, pending.isRefused = findEarliest(pending.attemptAt, now), false
 	}
 }

@@ -10,7 +10,8 @@ import (
 )
 
 func TestRequestQueueRepeatsAllButSingleAttempts(t *testing.T) {
-	var queue requestQueue
+	var env environment
+	queue := &env.requests
 	var outcomes []Code
 	now := time.Now()
 	start := func(dueAt time.Time) *request {
@@ -19,7 +20,7 @@ func TestRequestQueueRepeatsAllButSingleAttempts(t *testing.T) {
 	repeated, single, later := start(now), start(now), start(now.Add(time.Minute))
 	single.once = true
 	testutil.RequireEqual(t, "frame size", len(queue.appendRequests(nil, now)), 2*protocol.HeaderSize)
-	testutil.RequireEqual(t, "deadline", queue.findRequestDeadline(), later.attemptAt)
+	testutil.RequireEqual(t, "deadline", env.findRequestDeadline(), later.attemptAt)
 	firstID := repeated.id
 
 	queue.requeueRequests(io.EOF, now)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/viewer/timing"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -21,7 +22,7 @@ func (c *Client) FindSeedRange(ctx context.Context, offer protocol.FindSeedRange
 	})
 	now := time.Now()
 	if !canWait {
-		c.exchangeAt = findEarliest(c.exchangeAt, now)
+		c.applyEvent(timing.PeriodShortened{EndAt: now}, now)
 	}
 	c.schedule(now)
 	if err := c.connection.waitUntil(ctx, func() bool { return isDone }); err != nil {

@@ -8,7 +8,7 @@ import (
 
 // findDeadline returns when the connection must send a frame or end its link, or zero.
 func (n *connection) findDeadline(now time.Time) time.Time {
-	return findEarliest(n.findFrameDeadline(now), n.findLinkDeadline(), n.findReplacementDeadline())
+	return findEarliest(n.findFrameDeadline(now), n.findLinkDeadline(), n.findReplacementDeadline(), n.findDialDeadline())
 }
 
 // findFrameDeadline returns when some message forces a frame, or zero.
@@ -34,7 +34,7 @@ func (n *connection) findFrameDeadline(now time.Time) time.Time {
 	if link.needsProbe && n.env.isBacklogPaused(now) {
 		messageAt = findEarliest(messageAt, link.probeAt)
 	}
-	return findEarliest(n.env.requests.findRequestDeadline(), messageAt)
+	return findEarliest(n.env.findRequestDeadline(), messageAt)
 }
 
 // sendDueFrame sends one frame if a deadline forces it. It releases mutex during
@@ -84,7 +84,7 @@ func (n *connection) buildFrame(now time.Time) []byte {
 	}
 	if !n.env.isBacklogPaused(now) {
 		frame = n.host.appendMessages(frame, now)
-	} else if link.needsProbe && !isDue(n.env.requests.findRequestDeadline(), now) {
+	} else if link.needsProbe && !isDue(n.env.findRequestDeadline(), now) {
 		n.env.requests.startRequest(now, &protocol.GetBalance{}, new(Balance), func(Timing, *Error) {}).once = true
 	}
 	frame = n.env.requests.appendRequests(frame, now)

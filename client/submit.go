@@ -99,6 +99,7 @@ func (r *redeemer) completeSubmission(sent *submission, result *protocol.RedeemR
 	isRefused := isTokenRefusal(result.Code) || claim.source == SourcePayer && result.Code != CodeOK && !result.Code.Retryable()
 	if result.Code != CodeOK && !isRefused {
 		claim.refusalCount++
+		r.env.recordRefusal(result.Code, timing.SentAt, now)
 		claim.unsentSince, claim.retryAt = event.OldestTokenAt, now.Add(drawRefusalDelay(result.Code, claim.refusalCount))
 		r.reportRedemption(event, nil)
 		return

@@ -77,7 +77,7 @@ func (s *swarm) setAnnounce(announce Announce, now time.Time) {
 	case announce.Rendition != published.Rendition || announce.Entitlement != published.Entitlement,
 		(announce.SpareKbps == 0) != (published.SpareKbps == 0),
 		max(positionError, -positionError) > positionTolerance:
-		s.announceDeadline = findEarliest(s.announceDeadline, s.env.exchangeAt)
+		s.announceDeadline = findEarliest(s.announceDeadline, s.env.times.PeriodicAt())
 	}
 }
 
@@ -172,7 +172,7 @@ func (s *swarm) startDeferredRequests(now time.Time) {
 
 // hasDeferredWork reports whether a message of the swarm waits for the periodic frame.
 func (s *swarm) hasDeferredWork() bool {
-	return s.deferredCandidateCount+len(s.deferredRequests)+len(s.releases) > 0 || s.tickets.isRenewalDue(s.env.exchangeAt)
+	return s.deferredCandidateCount+len(s.deferredRequests)+len(s.releases) > 0 || s.tickets.isRenewalDue(s.env.times.PeriodicAt())
 }
 
 // appendMessages appends the messages that have no reply. The announcement
