@@ -105,8 +105,11 @@ func (s *state) readBalance(account *account) (balance protocol.Balance) {
 // copyBalance fills a zero balance in place. Copying a struct that was just written
 // field by field stalls the processor until those writes complete.
 func (s *state) copyBalance(balance *protocol.Balance, account *account) {
-	balance.Allowance, balance.Promo, balance.Cash = account.available.Allowance, account.available.Promo, account.available.Cash
-	balance.Escrow, balance.Earned = account.escrow, account.earned
+	balance.Allowance = account.available.Allowance
+	balance.Promo = account.available.Promo
+	balance.Cash = account.available.Cash
+	balance.Escrow = account.escrow
+	balance.Earned = account.earned
 	balance.Debt = s.readDebt(account)
 }
 
@@ -136,28 +139,6 @@ func (s *Shard) ensureExtension(account *account) *accountExtension {
 		account.extensionNumber = s.extensions.appendRow(&s.versions) + 1
 	}
 	return s.extensions.editRow(&s.versions, account.extensionNumber-1)
-}
-
-// addCredit adds amount to the available balance of class. Cash and allowance
-// repay debt first, which a timeline leaves to advanceTimeline.
-func (s *Shard) addCredit(row *accountRow, class payword.Class, amount int64) {
-	account := &row.value
-	*account.available.Of(class) += amount
-	if account.flags&(flagInDebt|flagHasTimeline) == flagInDebt && class != payword.Promo && amount > 0 {
-		repaid := min(amount, s.readDebt(account))
-		s.debitAvailable(row, class, repaid)
-		s.recordRepayment(row, class, repaid)
-	}
-}
-
-// recordRepayment lowers the debt by amount, which the caller has taken from class.
-func (s *Shard) recordRepayment(row *accountRow, class payword.Class, amount int64) {
-	extension := s.ensureExtension(&row.value)
-	if extension.debt -= amount; extension.debt == 0 {
-		row.value.flags &^= flagInDebt
-	}
-	*s.totals.DebtRepaid.Of(class) += amount
-	s.emitMovement(EventDebtRepaid, row, class, amount)
 }
 
 // checkStanding returns the code that keeps the account from opening and

@@ -28,7 +28,8 @@ func (s *Shard) Apply(entry []byte, results *Results) error {
 	if s.snapshotCount.Load() == 0 {
 		s.versions.firstPrivate = 0
 	}
-	if s.results = results; results == nil {
+	s.results = results
+	if results == nil {
 		s.results = &s.discardedResults
 	}
 	s.results.reset()
@@ -41,8 +42,10 @@ func (s *Shard) Apply(entry []byte, results *Results) error {
 		s.discardedResults.reset()
 		outcomes := extendArena(&s.results.Operations, len(operations))
 		for index, operation := range operations {
-			if s.text = nil; len(texts) > 0 && texts[0].operationIndex == operationIndex {
-				s.text, texts = texts[0].text, texts[1:]
+			s.text = nil
+			if len(texts) > 0 && texts[0].operationIndex == operationIndex {
+				s.text = texts[0].text
+				texts = texts[1:]
 			}
 			outcomes[index].Code = s.executeOperation(operation, false, &outcomes[index])
 			operationIndex++

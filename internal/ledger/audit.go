@@ -61,7 +61,9 @@ func (s *Snapshot) ReportCounterparts() Report {
 func (s *Snapshot) Report() Report {
 	report := s.ReportCounterparts()
 	report.Generation = s.generation
-	report.MayHaveLostEntries, report.Totals, report.AccountCount = s.mayHaveLostEntries, s.totals, int64(s.accounts.rowCount)
+	report.MayHaveLostEntries = s.mayHaveLostEntries
+	report.Totals = s.totals
+	report.AccountCount = int64(s.accounts.rowCount)
 	for index := range s.accounts.rowCount {
 		account := &s.accounts.readRow(index).value
 		report.Available.Add(account.available)

@@ -103,7 +103,8 @@ func (b *Batch) AppendRequest(request *op.Request) {
 	}
 	if request.WriteID != b.write.WriteID {
 		b.write.WriteID = request.WriteID
-		if b.Append(&b.write); request.WriteScope != (op.WriteScope{}) {
+		b.Append(&b.write)
+		if request.WriteScope != (op.WriteScope{}) {
 			b.Append(&op.SetWriteScope{WriteScope: request.WriteScope})
 		}
 	}
@@ -139,7 +140,11 @@ func (b *Batch) finishDigest(c *codec.Codec) [16]byte {
 // at most protocol.MaxChainsPerOpen chains.
 func (b *Batch) Open(payer payword.AccountID, request *protocol.Open) {
 	open := &b.open
-	open.Account, open.Session, open.Sequence, open.UseCash, open.Chains = payer, request.Session, request.Sequence, request.UseCash, open.Chains[:0]
+	open.Account = payer
+	open.Session = request.Session
+	open.Sequence = request.Sequence
+	open.UseCash = request.UseCash
+	open.Chains = open.Chains[:0]
 	c := b.beginDigest(open)
 	c.Bool(&request.UseCash)
 	for index := range request.Chains {
@@ -195,7 +200,8 @@ func NewSpend(account payword.AccountID, request *protocol.Spend) *op.Spend {
 // NewPurchase returns the operation for request.
 func NewPurchase(account payword.AccountID, request *protocol.Purchase) op.Operation {
 	purchase := &op.Purchase{QualityPrice: request.QualityPrice, ExpiresAt: request.ExpiresAt, BillSpent: request.BillSpent}
-	purchase.Purpose, purchase.Amount = request.Purpose, request.Amount
+	purchase.Purpose = request.Purpose
+	purchase.Amount = request.Amount
 	digest := sha256.Sum256(codec.Append([]byte{byte(purchase.Definition().Kind)}, request))
 	purchase.RequestIdentity = op.RequestIdentity{Account: account, Session: request.Session, Sequence: request.Sequence, Digest: [16]byte(digest[:])}
 	if request.BillPeriod != 0 {

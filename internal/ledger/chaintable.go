@@ -112,7 +112,8 @@ func (t *chainTable[Value]) editChain(v *versions, sequence uint64) (*Value, *ch
 func (t *chainTable[Value]) editBlock(v *versions, position int) *chainBlock[Value] {
 	if shared := t.blocks[position].block; v.isShared(shared.version) {
 		private := *shared
-		private.values, private.version = slices.Clone(shared.values), v.current
+		private.values = slices.Clone(shared.values)
+		private.version = v.current
 		t.blocks[position].block = &private
 	}
 	return t.blocks[position].block
@@ -158,7 +159,8 @@ func (b *chainBlock[Value]) dropTombstones(tombstone Value) {
 			}
 			values[keptCount] = values[index]
 			kept |= remaining & -remaining & -uint64(isOpen)
-			index, keptCount = index+1, keptCount+isOpen
+			index++
+			keptCount += isOpen
 		}
 		b.present[word] = kept
 	}

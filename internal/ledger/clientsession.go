@@ -35,7 +35,8 @@ func (l *sessionTimeLimits) transcode(c *codec.Codec) {
 func (s *Shard) startSessionTimeLimits() {
 	s.sessionTimeLimits.admitted = 1
 	if s.endedSessions.previous.rowCount > 0 {
-		s.sessionTimeLimits.previous, s.sessionTimeLimits.forgotten = 1, 1
+		s.sessionTimeLimits.previous = 1
+		s.sessionTimeLimits.forgotten = 1
 	}
 }
 
@@ -97,6 +98,7 @@ func (s *Shard) storeEndedSession(account payword.AccountID, name uint64) {
 	s.endedSessions.storeRow(s, buildSessionKey(account, name), 0)
 	// The current table is empty only if it has just replaced the previous one.
 	if limits := &s.sessionTimeLimits; s.endedSessions.current.rowCount == 0 {
-		limits.forgotten, limits.previous = limits.previous, limits.admitted
+		limits.forgotten = limits.previous
+		limits.previous = limits.admitted
 	}
 }

@@ -56,7 +56,8 @@ func splitTexts(entry []byte) (texts, rest []byte) {
 		return nil, entry
 	}
 	c := codec.NewDecoder(entry[1:])
-	if c.Bytes("texts", &texts, math.MaxInt32); c.Err() != nil {
+	c.Bytes("texts", &texts, math.MaxInt32)
+	if c.Err() != nil {
 		return nil, entry
 	}
 	return texts, c.Buffer()
@@ -104,7 +105,8 @@ type decodedEntry struct {
 }
 
 func (e *decodedEntry) decode(data []byte) error {
-	e.operations, e.texts = e.operations[:0], e.texts[:0]
+	e.operations = e.operations[:0]
+	e.texts = e.texts[:0]
 	for kind := range e.pools {
 		e.pools[kind].usedCount = 0
 	}

@@ -152,7 +152,8 @@ func (s *Shard) refundSealedChains(payeeShard uint16, issued *issuedChains, end 
 	for sequence, record := range issued.chains.listOpen(issued.sealed, end) {
 		s.settleChain(payeeShard, issued, sequence, record, 0)
 	}
-	issued.sealed, issued.ended = end, max(issued.ended, end)
+	issued.sealed = end
+	issued.ended = max(issued.ended, end)
 	issued.chains.dropBefore(end)
 	issued.epochs = slices.DeleteFunc(issued.epochs, func(epoch epoch) bool { return epoch.end <= end })
 }
@@ -161,7 +162,8 @@ func (s *Shard) startGeneration(start *op.StartGeneration, result *Result) proto
 	if start.Generation < s.generation {
 		return protocol.CodeConflict
 	}
-	if result.Duplicate = start.Generation == s.generation; result.Duplicate {
+	result.Duplicate = start.Generation == s.generation
+	if result.Duplicate {
 		return protocol.CodeOK
 	}
 	for payeeShard := range s.shardCount {
@@ -180,11 +182,15 @@ func (s *Shard) startGeneration(start *op.StartGeneration, result *Result) proto
 	}
 	s.mayHaveLostEntries = s.mayHaveLostEntries || !start.IsConsistent
 	firstNumber := s.computeFirstChainNumber()
-	s.generation, s.sessions, s.sessionCursor = start.Generation, table[session]{}, 0
+	s.generation = start.Generation
+	s.sessions = table[session]{}
+	s.sessionCursor = 0
 	if s.version >= op.Version4 && !start.IsConsistent {
 		s.skipChainNumbers(firstNumber)
 	}
-	s.sessionNames, s.assignments, s.assignmentCursor = table[uint64]{}, table[assignmentRow]{}, 0
+	s.sessionNames = table[uint64]{}
+	s.assignments = table[assignmentRow]{}
+	s.assignmentCursor = 0
 	s.rebuildSessionIndex()
 	return protocol.CodeOK
 }

@@ -105,7 +105,8 @@ func selectClass(balance *protocol.Balance, class payword.Class) *int64 {
 func (s *Shard) SetObservers(observer, chainObserver func(*Event)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.observer, s.chainObserver = observer, chainObserver
+	s.observer = observer
+	s.chainObserver = chainObserver
 }
 
 // emitEvent passes event to observer, unless that is nil.

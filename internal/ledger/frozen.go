@@ -36,7 +36,8 @@ func (f *frozenIndex) mergeChanges() {
 	merged, rest := make([]payword.AccountID, 0, len(f.sorted)+len(f.changes)), f.sorted
 	for _, id := range slices.SortedFunc(maps.Keys(f.changes), payword.AccountID.Compare) {
 		index, wasFrozen := slices.BinarySearchFunc(rest, id, payword.AccountID.Compare)
-		merged, rest = append(merged, rest[:index]...), rest[index:]
+		merged = append(merged, rest[:index]...)
+		rest = rest[index:]
 		if wasFrozen {
 			rest = rest[1:]
 		}
@@ -44,12 +45,14 @@ func (f *frozenIndex) mergeChanges() {
 			merged = append(merged, id)
 		}
 	}
-	f.sorted, f.changes = append(merged, rest...), nil
+	f.sorted = append(merged, rest...)
+	f.changes = nil
 }
 
 // replaceState installs replacement, and derives the frozen accounts from it.
 func (s *Shard) replaceState(replacement *state) {
-	s.state, s.frozen = *replacement, frozenIndex{}
+	s.state = *replacement
+	s.frozen = frozenIndex{}
 	for index := range s.accounts.rowCount {
 		if row := s.accounts.readRow(index); row.value.flags&flagFrozen != 0 {
 			s.frozen.recordChange(row.key, true)

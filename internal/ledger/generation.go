@@ -60,7 +60,8 @@ func (s *Shard) skipChainNumbers(firstNumber uint64) {
 		counterpart := &s.counterparts[payeeShard]
 		issued := counterpart.currentIssued()
 		issued.next += firstNumber
-		issued.sealed, issued.ended = issued.next, issued.next
+		issued.sealed = issued.next
+		issued.ended = issued.next
 		// A shard that has heard of an earlier override with this generation would skip the items below its cursor.
 		counterpart.outboxOffset = max(counterpart.outboxOffset, firstNumber*outboxOffsetsPerChainNumber)
 		s.sendItem(payeeShard, settlementItem{kind: itemFirstNumber, generation: s.generation, sequence: firstNumber})

@@ -117,7 +117,8 @@ func (s *Shard) lacksDependency(operation op.Operation, frontiers []Frontier) bo
 			frontiers[o.Destination].counterparts[s.id].inboxCursor.isBefore(Cursor{o.Generation, o.Offset})
 	case *op.Deliver:
 		message, c := &s.message, codec.NewDecoder(o.Message)
-		if message.transcode(&c); c.Finish() != nil || message.source >= s.shardCount {
+		message.transcode(&c)
+		if c.Finish() != nil || message.source >= s.shardCount {
 			return false
 		}
 		source := &frontiers[message.source]

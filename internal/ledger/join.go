@@ -58,10 +58,13 @@ func (s *Shard) openAssignedChains(open *op.OpenAssigned, result *Result) protoc
 		row := assignmentRow{digest: open.Digest, sessionIndex: sessionIndex, chainCount: uint32(len(open.Chains))}
 		row.PayerPeer = open.PayerPeer
 		for index, chain := range open.Chains {
-			row.Payees[index], row.PayeePeers[index], chains[index].Length = chain.Payee, chain.Peer, chain.Length
+			row.Payees[index] = chain.Payee
+			row.PayeePeers[index] = chain.Peer
+			chains[index].Length = chain.Length
 		}
 		rowIndex := s.allocateAssignment()
-		*s.assignments.editRow(&s.versions, rowIndex), session.outcomes[assignmentOutcome] = row, int64(rowIndex)
+		*s.assignments.editRow(&s.versions, rowIndex) = row
+		session.outcomes[assignmentOutcome] = int64(rowIndex)
 	}
 	row := s.assignments.readRow(uint32(session.outcomes[assignmentOutcome]))
 	if row.sessionIndex != sessionIndex {

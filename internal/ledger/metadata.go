@@ -29,7 +29,8 @@ func (s *Shard) setMetadata(change *op.SetMetadata, result *Result) protocol.Cod
 // getMetadata returns a stamp that orders records: the shard's generation above
 // 32 bits of version. The version alone can fall when a new generation starts.
 func (s *Shard) getMetadata(read *op.GetMetadata, result *Result) protocol.Code {
-	if result.Number = s.computeMetadataStamp(); result.Number != read.KnownStamp {
+	result.Number = s.computeMetadataStamp()
+	if result.Number != read.KnownStamp {
 		result.Record = s.metadata
 	}
 	return protocol.CodeOK

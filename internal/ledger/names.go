@@ -59,7 +59,8 @@ func (s *Shard) storeName(account *account, name []byte) {
 	extension := s.ensureExtension(account)
 	isNew := extension.nameLength == 0
 	if isNew {
-		extension.nameIndex, extension.nameLength = s.names.rowCount, uint32(len(name))
+		extension.nameIndex = s.names.rowCount
+		extension.nameLength = uint32(len(name))
 		for range countFragments(extension.nameLength) {
 			s.names.appendRow(&s.versions)
 		}
@@ -85,7 +86,8 @@ func (s *Shard) eraseAccount(erase *op.Erase, _ *Result) protocol.Code {
 		return protocol.CodeNotFound
 	}
 	account := &s.accounts.editRow(&s.versions, index).value
-	if account.flags |= flagErased; account.extensionNumber != 0 {
+	account.flags |= flagErased
+	if account.extensionNumber != 0 {
 		extension := s.extensions.readRow(account.extensionNumber - 1)
 		s.writeName(extension, make([]byte, extension.nameLength))
 	}

@@ -1,9 +1,8 @@
 package ledger
 
 import (
-	"math/bits"
-
 	"math"
+	"math/bits"
 
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
@@ -79,7 +78,9 @@ func (s *Shard) grantChains(session *session, row *accountRow, chains []op.Chain
 			session.outcomes[index] = grant.pack()
 		}
 		if grant.Code == protocol.CodeOK {
-			grant.Chain.PayerShard, grant.Chain.Generation, grant.Chain.PayeeShard = s.id, s.generation, request.PayeeShard
+			grant.Chain.PayerShard = s.id
+			grant.Chain.Generation = s.generation
+			grant.Chain.PayeeShard = request.PayeeShard
 		}
 	}
 	s.copyBalance(&result.Balance, &row.value)
@@ -136,7 +137,8 @@ func (s *Shard) escrowChain(session *session, row *accountRow, request *op.Chain
 		return code
 	}
 	if window := uint8(s.servingTime / s.policy.SpendWindow); window != payer.spendWindow {
-		payer.spendWindow, payer.recentChainCount = window, 0
+		payer.spendWindow = window
+		payer.recentChainCount = 0
 	}
 	if payer.recentChainCount >= s.policy.MaxOpenChains {
 		return protocol.CodeEscrowLimit
@@ -147,10 +149,7 @@ func (s *Shard) escrowChain(session *session, row *accountRow, request *op.Chain
 		return protocol.CodeOverflow
 	}
 	record := escrowRecord{payerIndex: session.accountIndex, price: session.price}
-	available := payer.available
-	if payer.flags&(flagHasLots|flagHasTimeline) != 0 && s.version >= op.Version4 {
-		available = s.computeUsable(record.payerIndex, row)
-	}
+	available := s.getBillingHooks().computeUsable(record.payerIndex, row)
 	payer.grantChain(&record, request, &available, useCash)
 	// The payee sees the length, from which it could otherwise compute the payer's balance.
 	if record.length > 0 && record.length < request.Length && s.version >= op.Version4 {
@@ -162,19 +161,16 @@ func (s *Shard) escrowChain(session *session, row *accountRow, request *op.Chain
 		}
 		return protocol.CodeInsufficientFunds
 	}
-	if payer.flags&flagHasTimeline != 0 && record.class == payword.Cash && !s.timelines[row.key].hasBoundaryCapacity() {
+	chain := s.identifyIssued(request.PayeeShard, issued, issued.next)
+	if !s.getBillingHooks().admitChain(row, chain, record) {
 		return protocol.CodeEscrowLimit
-	}
-	if record.class == payword.Promo && s.version >= op.Version2 {
-		s.ensureFunds(record.payerIndex).promoEscrow += record.value()
-	}
-	if payer.flags&flagHasTimeline != 0 {
-		s.recordOpenedChain(row, s.identifyIssued(request.PayeeShard, issued, issued.next), &record)
 	}
 	*payer.available.Of(record.class) -= record.value()
 	payer.addEscrow(&record)
 
-	grant.Chain.Sequence, grant.Length, grant.Class = issued.next, record.length, record.class
+	grant.Chain.Sequence = issued.next
+	grant.Length = record.length
+	grant.Class = record.class
 	slot, _ := issued.chains.editChain(&s.versions, issued.next)
 	*slot = record
 	issued.next++
@@ -183,27 +179,18 @@ func (s *Shard) escrowChain(session *session, row *accountRow, request *op.Chain
 	if s.chainObserver != nil {
 		s.emitEvent(s.chainObserver, Event{
 			Kind: EventEscrowed, Account: row.key, Class: record.class, Amount: record.value(),
-			Chain: s.identifyIssued(request.PayeeShard, issued, grant.Chain.Sequence),
+			Chain: chain,
 		})
 	}
 	return protocol.CodeOK
-}
-
-// computeUsable returns the available credit that a new chain of the account may hold.
-func (s *Shard) computeUsable(accountIndex uint32, row *accountRow) ClassAmounts {
-	var overdue int64
-	if row.value.flags&flagHasLots != 0 {
-		overdue = s.excludeOverduePromo(accountIndex, row)
-	}
-	available, reserved := row.value.available, s.readReserved(row)
-	return ClassAmounts{Allowance: available.Allowance - reserved.Allowance, Promo: available.Promo - overdue, Cash: available.Cash - reserved.Cash}
 }
 
 // grantChain completes record, which has its price, as the longest chain that the escrow
 // limits allow, in the first class that funds a token. Its length stays 0 if no class does.
 func (a *account) grantChain(record *escrowRecord, request *op.Chain, available *ClassAmounts, useCash bool) {
 	unsettledCount := a.payeeCounters >> (4 * request.PayeeBucket) & maxPayeeCounter
-	if record.payeeBucket = request.PayeeBucket; unsettledCount == maxPayeeCounter {
+	record.payeeBucket = request.PayeeBucket
+	if unsettledCount == maxPayeeCounter {
 		record.payeeBucket = payeeBucketCount
 	}
 	price, usable := int64(record.price), available.Sum()
@@ -213,7 +200,8 @@ func (a *account) grantChain(record *escrowRecord, request *op.Chain, available 
 	share := usable >> (chainShareShift + max(unsettledCount, toleratedChainCount) - toleratedChainCount)
 	for _, class := range &Classes {
 		if funds := *available.Of(class); funds >= price && (useCash || class != payword.Cash) {
-			record.class, record.length = class, request.Length
+			record.class = class
+			record.length = request.Length
 			if limit := min(funds, max(share, minChainLength*price)); limit < record.value() {
 				record.length = uint16(limit / price)
 			}
@@ -255,21 +243,16 @@ func (s *Shard) settleChain(payeeShard uint16, issued *issuedChains, sequence ui
 	counterpart.flows.Settled += consumed
 	counterpart.flows.SettledTokens += int64(tokenCount)
 	activity := s.addActivity(record.payerIndex)
-	activity.Paid, activity.Refunded = consumed, refund
+	activity.Paid = consumed
+	activity.Refunded = refund
+	chain := s.identifyIssued(payeeShard, issued, sequence)
 	if s.chainObserver != nil {
 		s.emitEvent(s.chainObserver, Event{
 			Kind: EventSettled, Account: row.key, Class: record.class, Amount: consumed, Refund: refund,
-			Chain: s.identifyIssued(payeeShard, issued, sequence),
+			Chain: chain,
 		})
 	}
-	if row.value.tracksClass(record.class) {
-		s.recordSettlement(row, &record, consumed)
-	}
-	if s.addCredit(row, record.class, refund); row.value.flags&flagHasTimeline != 0 {
-		s.recordSettledChain(row, s.identifyIssued(payeeShard, issued, sequence), &record, consumed)
-	} else {
-		s.collectLots(row, record.class, 0)
-	}
+	s.getBillingHooks().creditRefund(row, chain, record, refund)
 }
 
 func (s *state) identifyIssued(payeeShard uint16, issued *issuedChains, sequence uint64) payword.ChainID {

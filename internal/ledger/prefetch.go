@@ -41,7 +41,8 @@ type chainLocation[Value comparable] struct {
 func (t *chainTable[Value]) locateChain(sequence uint64) chainLocation[Value] {
 	position, found := t.findRecentBlock(sequence / sequencesPerBlock)
 	if !found {
-		if position, found = t.findBlock(sequence / sequencesPerBlock); !found {
+		position, found = t.findBlock(sequence / sequencesPerBlock)
+		if !found {
 			return chainLocation[Value]{}
 		}
 	}
@@ -179,7 +180,9 @@ func (s *Shard) prefetchOperations(operations []op.Operation, number int) {
 // prefetchIndexes requests what locates the rows of operations: sessions, index slots and chain blocks.
 func (s *Shard) prefetchIndexes(operations []op.Operation, window *windowState) {
 	list := &s.prefetchList
-	window.hashes, window.marks, window.settledChains = [prefetchWindow]uint32{}, window.marks[:0], window.settledChains[:0]
+	window.hashes = [prefetchWindow]uint32{}
+	window.marks = window.marks[:0]
+	window.settledChains = window.settledChains[:0]
 	for index, operation := range operations {
 		switch o := operation.(type) {
 		case *op.Open:

@@ -20,8 +20,8 @@ func (s *Shard) redeemClaims(redeem *op.Redeem, result *Result) protocol.Code {
 	for index := range result.Credits {
 		result.Credits[index] = s.redeemClaim(accountIndex, row, &redeem.Claims[index])
 	}
-	if row.value.flags&flagHasTimeline != 0 && slices.ContainsFunc(result.Credits, func(credit Credit) bool { return credit.TokenCount > 0 }) {
-		s.collectEarnings(row)
+	if slices.ContainsFunc(result.Credits, func(credit Credit) bool { return credit.TokenCount > 0 }) {
+		s.getBillingHooks().collectEarnings(row)
 	}
 	s.copyBalance(&result.Balance, &row.value)
 	return protocol.CodeOK
@@ -59,24 +59,22 @@ func (s *Shard) redeemClaim(payeeIndex uint32, payee *accountRow, claim *op.Clai
 	*mark += tokenCount
 	if tokenCount > 0 {
 		class := claim.Class.Earned()
-		if payee.value.earned == 0 {
-			s.prepareFirstEarning(payee)
-		}
-		payee.value.earned += value - fee
 		*s.totals.Redeemed.Of(claim.Class) += value
 		*s.totals.Earned.Of(class) += value - fee
 		s.totals.Fees += fee
 		counterpart.flows.Redeemed += value
 		counterpart.flows.RedeemedTokens += int64(tokenCount)
 		activity := s.addActivity(payeeIndex)
-		activity.TokenCount, activity.Earned, activity.Fees = uint32(tokenCount), value-fee, fee
+		activity.TokenCount = uint32(tokenCount)
+		activity.Earned = value - fee
+		activity.Fees = fee
 		if s.chainObserver != nil {
 			s.emitEvent(s.chainObserver, Event{
 				Kind: EventEarned, Account: payee.key, Class: claim.Class, Amount: value - fee, Fee: fee,
 				Chain: payword.ChainID{PayerShard: claim.PayerShard, Generation: claim.Generation, PayeeShard: s.id, Sequence: claim.Sequence},
 			})
 		}
-		s.addEarnings(payee, class, value-fee)
+		s.getBillingHooks().creditEarnings(payee, class, value-fee)
 	}
 	index := *mark
 	if claim.Final {

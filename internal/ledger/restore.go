@@ -82,7 +82,9 @@ func (s *Shard) MarkRestored(id RestoreID, incarnation uint32) {
 
 func (c *issuedChains) setIncarnation(incarnation uint64) {
 	first := incarnation<<incarnationShift | c.next&maxChainNumber
-	c.sealed, c.ended, c.next = first, first, first
+	c.sealed = first
+	c.ended = first
+	c.next = first
 }
 
 // startIssuing adds the chains of generation, in the same incarnation as the last.

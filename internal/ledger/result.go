@@ -84,5 +84,7 @@ type Results struct {
 }
 
 func (r *Results) reset() {
-	r.Operations, r.grants, r.credits = r.Operations[:0], r.grants[:0], r.credits[:0]
+	r.Operations = r.Operations[:0]
+	r.grants = r.grants[:0]
+	r.credits = r.credits[:0]
 }

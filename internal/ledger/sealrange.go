@@ -25,7 +25,8 @@ func (s *Shard) ReadSealRange() SealRange {
 	for index := range s.counterparts {
 		for _, issued := range s.counterparts[index].issued {
 			for _, epoch := range issued.epochs {
-				result.Earliest, result.Latest = min(result.Earliest, epoch.deadline), max(result.Latest, epoch.deadline)
+				result.Earliest = min(result.Earliest, epoch.deadline)
+				result.Latest = max(result.Latest, epoch.deadline)
 			}
 		}
 	}

@@ -104,7 +104,8 @@ func (s *Shard) findLeastRecentSession(accountIndex uint32) (leastRecentIndex ui
 		// Serving time advances once a second. Within it, reuseCount rotates through the rows.
 		if count == 0 || cmp.Or(cmp.Compare(row.lastUsed, leastRecent.lastUsed),
 			cmp.Compare(row.reuseCount, leastRecent.reuseCount), cmp.Compare(index, leastRecentIndex)) < 0 {
-			leastRecent, leastRecentIndex = row, index
+			leastRecent = row
+			leastRecentIndex = index
 		}
 		count++
 	}
@@ -147,8 +148,11 @@ func (s *Shard) beginRequest(request *op.RequestIdentity, result *Result) (*sess
 	case tariff.Validate() != nil:
 		return nil, nil, protocol.CodeUnavailable
 	default:
-		session.sequence, session.digest = request.Sequence, request.Digest
-		session.price, session.fee, session.keyID = tariff.Price, tariff.Fee, tariff.KeyID
+		session.sequence = request.Sequence
+		session.digest = request.Digest
+		session.price = tariff.Price
+		session.fee = tariff.Fee
+		session.keyID = tariff.KeyID
 	}
 	session.lastUsed = s.servingTime
 	result.Tariff = Tariff{Price: session.price, Fee: session.fee, QualityPrice: tariff.QualityPrice, KeyID: session.keyID}

@@ -27,7 +27,8 @@ func (x *sessionIndex) addRow(accountIndex, index uint32) {
 	if missingCount := int(accountIndex) + 1 - len(x.heads); missingCount > 0 {
 		extendArena(&x.heads, missingCount)
 	}
-	x.links[index], x.heads[accountIndex] = x.heads[accountIndex], index+1
+	x.links[index] = x.heads[accountIndex]
+	x.heads[accountIndex] = index + 1
 }
 
 func (x *sessionIndex) removeRow(accountIndex, index uint32) {

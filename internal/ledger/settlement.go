@@ -207,7 +207,8 @@ func (s *Shard) applyItem(source uint16, item *settlementItem) {
 		}
 	case itemSuperseded:
 		received := counterpart.ensureReceived(item.generation)
-		received.successor, received.survivorCount = uint16(item.value), item.sequence
+		received.successor = uint16(item.value)
+		received.survivorCount = item.sequence
 	case itemFirstNumber:
 		// The snapshot of an earlier version could not hold it.
 		if s.version >= op.Version4 {

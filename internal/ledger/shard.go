@@ -5,6 +5,9 @@
 // reach the same state. A broker builds an entry with a [Batch], replicates it,
 // and passes it to [Shard.Apply]. It verifies tags and tokens beforehand; the
 // ledger decides everything that depends on state.
+//
+// The path of a payment is in open.go, redeem.go, settlement.go and spend.go. It reaches
+// the files named billing*.go and chargeback*.go only through billingHooks.
 package ledger
 
 import (
@@ -116,33 +119,16 @@ type state struct {
 	deposits      referenceTable[depositRecord]
 	claims        referenceTable[referenceClaim]
 	spillState
-	funds         keyedTable[funds]
-	lots          keyedTable[lot]
-	expiries      expiryQueue
-	expiryAnchors expiryAnchors
-	// correctionLists, corrections, writes and restores are empty before op.Version3. restores is replaced, never modified.
-	correctionLists keyedTable[correctionList]
-	corrections     table[correction]
-	writes          recentTable[writeGroup]
-	restores        []restore
-	// topUpLists and assumedAllowances are empty before op.Version3 too. From op.Version4, assumedAllowances also has, by
-	// the Reference of a correction, its part that a top-up may have assumed.
-	topUpLists        keyedTable[topUpList]
-	assumedAllowances keyedTable[int64]
+	billingState
+	// writes and restores are empty before op.Version3. restores is replaced, never modified.
+	writes   recentTable[writeGroup]
+	restores []restore
 	// appliedWrites and refusedWrites are empty before op.Version4.
 	appliedWrites recentTable[appliedGroup]
 	refusedWrites recentTable[refusal]
-	// So are billingHistories, billingRecords and timelines. freeBillingRecordNumber starts the list of unused records.
-	billingHistories        keyedTable[billingHistory]
-	billingRecords          table[billingRecord]
-	freeBillingRecordNumber uint32
-	// timelines is keyed by account ID. A snapshot shares its elements.
-	timelines map[[16]byte]*timeline
 	// earlierAccountCount is the number of accounts at the upgrade to op.Version4.
 	earlierAccountCount uint32
-	// operators holds the operators that lots refer to. It is append-only.
-	operators []string
-	sessions  table[session]
+	sessions            table[session]
 	// sessionNames has the Number of each session that its client named, or 0. It
 	// is indexed like sessions, and may be shorter.
 	sessionNames table[uint64]

@@ -238,7 +238,8 @@ func (r *snapshotReader) readBytes(data []byte) {
 	if r.err != nil {
 		return
 	}
-	if _, r.err = io.ReadFull(r.input, data); errors.Is(r.err, io.EOF) || errors.Is(r.err, io.ErrUnexpectedEOF) {
+	_, r.err = io.ReadFull(r.input, data)
+	if errors.Is(r.err, io.EOF) || errors.Is(r.err, io.ErrUnexpectedEOF) {
 		r.err = fmt.Errorf("%w: %w", ErrCorruptSnapshot, io.ErrUnexpectedEOF)
 	}
 	_, _ = r.hasher.Write(data)
@@ -276,7 +277,8 @@ func (s *Shard) Restore(input io.Reader) error {
 func readState(input io.Reader) (*state, error) {
 	r := &snapshotReader{input: bufio.NewReaderSize(input, snapshotBufferSize), hasher: xxh3.New()}
 	magic := make([]byte, len(snapshotMagic))
-	if r.readBytes(magic); string(magic) != snapshotMagic {
+	r.readBytes(magic)
+	if string(magic) != snapshotMagic {
 		r.fail("magic is %q, expected %q", magic, snapshotMagic)
 	}
 	version := r.readNumber()

@@ -60,7 +60,8 @@ func (s *Shard) executeSpend(spend *op.Spend, result *Result, checkConditions fu
 		return code
 	}
 	if !result.Duplicate {
-		if session.outcomes[0], session.code = 0, checkConditions(&row.value); session.code == protocol.CodeOK {
+		session.outcomes[0], session.code = 0, checkConditions(&row.value)
+		if session.code == protocol.CodeOK {
 			session.outcomes[0], session.code = s.debitCash(row, spend.Purpose, spend.Amount)
 		}
 	}
@@ -77,7 +78,7 @@ func (s *Shard) debitCash(row *accountRow, purpose protocol.Purpose, amount int6
 	if code := account.checkStanding(); code != protocol.CodeOK {
 		return 0, code
 	}
-	if amount > account.available.Cash-s.readReserved(row).Cash {
+	if amount > account.available.Cash-s.getBillingHooks().readReserved(row).Cash {
 		return 0, protocol.CodeInsufficientFunds
 	}
 	extension := s.ensureExtension(account)
@@ -96,7 +97,7 @@ func (s *Shard) debitCash(row *accountRow, purpose protocol.Purpose, amount int6
 		s.totals.SpentQuality += amount
 		s.emitMovement(EventSpentQuality, row, payword.Cash, amount)
 	}
-	s.debitAvailable(row, payword.Cash, amount)
+	s.getBillingHooks().debitAvailable(row, payword.Cash, amount)
 	return expiresAt, protocol.CodeOK
 }
 

@@ -68,7 +68,8 @@ func (s *Shard) acceptSpillLookup(lookup *op.SpillLookup, _ *Result) protocol.Co
 // findRow returns the latest value of key. It fails with protocol.CodeUnavailable if
 // that may be in a spill that the entry has not recalled.
 func (t *referenceTable[Value]) findRow(s *Shard, key op.ReferenceKey) (value Value, found bool, code protocol.Code) {
-	if value, found = t.findInMemory(key.Reference); found || s.evictedSpillCount == 0 {
+	value, found = t.findInMemory(key.Reference)
+	if found || s.evictedSpillCount == 0 {
 		return value, found, protocol.CodeOK
 	}
 	lookup := s.lookup
@@ -154,7 +155,8 @@ func (t *referenceTable[Value]) spill(s *Shard, name op.ReferenceTable) {
 		s.spills = append(s.spills, Spill{Checksum: hashSpill(s.spills, len(s.spills), file), TimeMillis: s.entry.wallMillis})
 		s.emitEvent(s.observer, Event{Kind: EventSpilled, Amount: int64(len(s.spills) - 1), Note: file})
 	}
-	t.previous, t.current = t.current, keyedTable[Value]{}
+	t.previous = t.current
+	t.current = keyedTable[Value]{}
 }
 
 func hashSpill(spills []Spill, index int, file []byte) uint64 {

@@ -76,7 +76,8 @@ func (s *state) checkFundsStructure() error {
 			return fmt.Errorf("funds %d refer to account %d of %d", index, funds.accountIndex, s.accounts.rowCount)
 		}
 		for number := funds.firstLot; number != 0; number = s.lots.readRow(number - 1).value.next {
-			if linkedCount++; max(number, linkedCount) > s.lots.rowCount {
+			linkedCount++
+			if max(number, linkedCount) > s.lots.rowCount {
 				return fmt.Errorf("funds %d have an invalid list of lots", index)
 			}
 		}

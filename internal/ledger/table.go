@@ -48,7 +48,8 @@ func (t *table[Row]) editRow(v *versions, index uint32) *Row {
 }
 
 func (p *page[Row]) unshare(v *versions) {
-	p.rows, p.version = slices.Clone(p.rows), v.current
+	p.rows = slices.Clone(p.rows)
+	p.version = v.current
 }
 
 // appendRow appends a zero row and returns its index.

@@ -12,23 +12,26 @@ import (
 func init() { registerHandler((*Shard).upgrade) }
 
 func (s *Shard) upgrade(upgrade *op.Upgrade, result *Result) protocol.Code {
-	if result.Duplicate = upgrade.Version <= s.version; result.Duplicate {
+	result.Duplicate = upgrade.Version <= s.version
+	if result.Duplicate {
 		return protocol.CodeOK
 	}
 	if s.version < op.Version2 {
-		s.createEscrowFunds()
+		billing{s}.createEscrowFunds()
 		if s.names.rowCount > 0 {
-			s.plainNamesEnd, s.nameRevision = s.entryCount, 1
+			s.plainNamesEnd = s.entryCount
+			s.nameRevision = 1
 		}
 	}
 	if s.version < op.Version3 && upgrade.Version >= op.Version3 {
-		s.recordEarlierCorrections()
+		chargebacks{billing{s}}.recordEarlierCorrections()
 	}
 	if s.version < op.Version4 && upgrade.Version >= op.Version4 {
 		s.writes.rotatedAt, s.appliedWrites.rotatedAt, s.refusedWrites.rotatedAt = s.servingTime, s.servingTime, s.servingTime
-		s.endedSessions.rotatedAt, s.earlierAccountCount = s.servingTime, s.accounts.rowCount
+		s.endedSessions.rotatedAt = s.servingTime
+		s.earlierAccountCount = s.accounts.rowCount
 		s.version = op.Version4
-		s.createTimelines()
+		billing{s}.createTimelines()
 	}
 	if s.version == op.Version4 && upgrade.Version >= op.Version5 && s.hasChainsInEpoch() {
 		// The current epoch may have skipped numbers between its chains, so it must get no chainCount.
@@ -36,7 +39,7 @@ func (s *Shard) upgrade(upgrade *op.Upgrade, result *Result) protocol.Code {
 	}
 	if s.version < op.Version5 && upgrade.Version >= op.Version5 {
 		s.startSessionTimeLimits()
-		s.updatePendingChargebacks()
+		chargebacks{billing{s}}.updatePendingChargebacks()
 	}
 	s.version = upgrade.Version
 	return protocol.CodeOK

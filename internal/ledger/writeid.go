@@ -37,7 +37,8 @@ func (t *recentTable[Value]) storeRow(s *Shard, key Reference, value Value) {
 	case s.version < op.Version4:
 		t.referenceTable = referenceTable[Value]{previous: t.current}
 	case rowCount >= maxWriteGroupCount || s.servingTime-t.rotatedAt >= writeRetention:
-		t.referenceTable, t.rotatedAt = referenceTable[Value]{previous: t.current}, s.servingTime
+		t.referenceTable = referenceTable[Value]{previous: t.current}
+		t.rotatedAt = s.servingTime
 	}
 }
 
@@ -77,7 +78,8 @@ func init() {
 }
 
 func (s *Shard) setWriteID(change *op.SetWriteID, _ *Result) protocol.Code {
-	s.writeID, s.writeScope = change.WriteID, op.WriteScope{Group: change.Group}
+	s.writeID = change.WriteID
+	s.writeScope = op.WriteScope{Group: change.Group}
 	return protocol.CodeOK
 }
 
@@ -87,7 +89,8 @@ func (s *Shard) setWriteScope(change *op.SetWriteScope, _ *Result) protocol.Code
 }
 
 func (s *Shard) getEntryCount(_ *op.GetEntryCount, result *Result) protocol.Code {
-	result.Number, result.Amount = s.entryCount, int64(s.earlierAccountCount)
+	result.Number = s.entryCount
+	result.Amount = int64(s.earlierAccountCount)
 	return protocol.CodeOK
 }
 

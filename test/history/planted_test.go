@@ -56,15 +56,15 @@ var plantedBugs = []struct {
 		Original: "state.Recovering || !verified", Replacement: "state.Recovering || (!verified && record != Stamp{})",
 	}, []string{"old-quorum-reboot"}},
 	{planted.Bug{
-		Name: "doubled refund", File: "ledger/open.go",
-		Original: "s.addCredit(row, record.class, refund)", Replacement: "s.addCredit(row, record.class, 2*refund)",
+		Name: "doubled refund", File: "ledger/billing_hooks.go",
+		Original: "b.addCredit(row, record.class, refund)", Replacement: "b.addCredit(row, record.class, 2*refund)",
 	}, []string{"kill"}},
 	{planted.Bug{
-		Name: "invoice takes deposits", File: "ledger/finance.go",
+		Name: "invoice takes deposits", File: "ledger/billing_corrections.go",
 		Original: "account.available.Cash, earnings)", Replacement: "account.available.Cash, max(earnings, invoice.Amount))",
 	}, []string{"kill"}},
 	{planted.Bug{
-		Name: "correction takes half", File: "ledger/finance.go",
+		Name: "correction takes half", File: "ledger/billing_corrections.go",
 		Original: "added.remaining = computeAmount(step.found)", Replacement: "added.remaining = computeAmount(step.found) / 2",
 	}, []string{"kill"}},
 	{planted.Bug{
@@ -110,8 +110,8 @@ var plantedBugs = []struct {
 		Original: "part := NewPart(segment, record)", Replacement: "part := NewPart(segment, nil)",
 	}, []string{"spill"}},
 	{planted.Bug{
-		Name: "own retry is a duplicate", File: "ledger/deposit.go",
-		Original: "!s.isWriteRecorded(), record.credited", Replacement: "true, record.credited",
+		Name: "own retry is a duplicate", File: "ledger/billing_deposit.go",
+		Original: "!b.isWriteRecorded(), record.credited", Replacement: "true, record.credited",
 	}, []string{"kill", "one-way"}},
 	{planted.Bug{
 		Name: "late copy of a setter is executed", File: "ledger/writeid.go",

@@ -16,7 +16,7 @@ var plantedBugs = []struct{ name, file, original, replacement string }{
 		"l.waitingReads = append(l.waitingReads, read)", "l.confirmedReads = append(l.confirmedReads, readRound{reads: []func(error){read}})"},
 	{"lost high-water mark", "ledger/redeem.go", "*mark += tokenCount", "*mark = claim.Index"},
 	{"vote from an old disk", "replica/core/core.go", "state.Recovering || !verified", "false"},
-	{"doubled refund", "ledger/open.go", "s.addCredit(row, record.class, refund)", "s.addCredit(row, record.class, 2*refund)"},
+	{"doubled refund", "ledger/billing_hooks.go", "b.addCredit(row, record.class, refund)", "b.addCredit(row, record.class, 2*refund)"},
 
 	{"runtime record ignores the sequence", "replica/core/state.go", " && s.Sequence >= record.Sequence", ""},
 	{"vote below the floor", "replica/core/replica.go", ".isBefore(r.state.Floor) {", ".isBefore(Position{}) {"},

@@ -2,9 +2,12 @@ package ledger
 
 import "slices"
 
-// A segment applies its earnings before its use. Cash that a chargeback turns out to have taken was replaced by
-// allowance, and not by later earnings, so a stepBoundary separates those from a use that may have exceeded the cash.
-// Viewers cause these steps, so they have their own limit, and never end a correction early.
+// A segment applies its earnings before its use. If a chargeback turns out to have taken cash that the account then
+// used, the replay would pay for that use with earnings that came later, where the account really paid with allowance.
+// A stepBoundary therefore separates earnings from an earlier use that may have exceeded the cash.
+//
+// Viewers cause these steps, and must not be able to end a correction early by filling the timeline. So boundaries
+// have a limit of their own.
 
 // maxOpenBoundaryCount limits the boundaries that follow an open chain of cash. Of two consecutive boundaries
 // that removeRedundantBoundaries leaves, the second is one of those, so this and maxTimelineLength bound them all.
@@ -14,9 +17,10 @@ const maxOpenBoundaryCount = 128
 func (s *segment) mayExceedCash() bool { return s.used.Cash+s.escrow.Cash > s.earned.Cash }
 
 // separateLaterEarnings must precede an addition to the earned cash of the last segment.
-func (s *Shard) separateLaterEarnings(t *timeline) {
-	if t.removeRedundantBoundaries(); t.getLastSegment().mayExceedCash() {
-		s.appendStep(t, timelineStep{kind: stepBoundary})
+func (b billing) separateLaterEarnings(t *timeline) {
+	t.removeRedundantBoundaries()
+	if t.getLastSegment().mayExceedCash() {
+		b.appendStep(t, timelineStep{kind: stepBoundary})
 	}
 }
 
@@ -32,7 +36,8 @@ func (t *timeline) removeRedundantBoundaries() {
 		next.escrow.Add(step.escrow)
 		next.chains = append(step.chains, next.chains...)
 		// The boundary before the merged segment may now be redundant too.
-		t.steps, index = slices.Delete(t.steps, index, index+1), max(-1, index-2)
+		t.steps = slices.Delete(t.steps, index, index+1)
+		index = max(-1, index-2)
 	}
 }
 

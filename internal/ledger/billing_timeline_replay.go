@@ -7,25 +7,26 @@ import (
 	"github.com/novellastream/chunkpay/payword"
 )
 
-// replayedAccount is an account whose chains settle as they open, so it has no escrow.
+// replayedAccount is the account during a replay. A replay assumes an outcome for each open chain, so its chains
+// settle as they open, and it has no escrow.
 type replayedAccount struct {
 	deposits, earnings ClassAmounts
 	debt               int64
-	// gifts is the expiring part of deposits.Promo, by expiry.
-	gifts []gift
+	// expiringPromos is the expiring part of deposits.Promo, by expiry.
+	expiringPromos []expiringPromo
 	// overdueUntil is the level of the last stepOverdue.
 	overdueUntil int64
 }
 
-// gift is an expiring deposit.
-type gift struct {
+// expiringPromo is a deposit of promo with a date.
+type expiringPromo struct {
 	lotNumber            uint32
 	expiresAt, remaining int64
 }
 
 func (a *replayedAccount) clone() replayedAccount {
 	clone := *a
-	clone.gifts = slices.Clone(a.gifts)
+	clone.expiringPromos = slices.Clone(a.expiringPromos)
 	return clone
 }
 
@@ -38,15 +39,15 @@ func (a *replayedAccount) computeNet() int64 {
 	return a.getHoldings(payword.Allowance) + a.getHoldings(payword.Cash) - a.debt
 }
 
-// sumGifts returns the gifts that expire up to the Unix time end.
-func (a *replayedAccount) sumGifts(end int64) (sum int64) {
-	for index := 0; index < len(a.gifts) && a.gifts[index].expiresAt <= end; index++ {
-		sum += a.gifts[index].remaining
+// sumExpiringPromo returns the promo that expires up to the Unix time end.
+func (a *replayedAccount) sumExpiringPromo(end int64) (sum int64) {
+	for index := 0; index < len(a.expiringPromos) && a.expiringPromos[index].expiresAt <= end; index++ {
+		sum += a.expiringPromos[index].remaining
 	}
 	return sum
 }
 
-func (a *replayedAccount) sumOverdueGifts() int64 { return a.sumGifts(a.overdueUntil) }
+func (a *replayedAccount) sumOverduePromo() int64 { return a.sumExpiringPromo(a.overdueUntil) }
 
 // debitCounter lowers counter by up to amount, and returns the rest of amount.
 func debitCounter(counter *int64, amount int64) int64 {
@@ -55,15 +56,15 @@ func debitCounter(counter *int64, amount int64) int64 {
 	return amount - part
 }
 
-// usePromo takes amount from the gifts that expire after the Unix time start, other deposits and earnings. It returns the rest.
+// usePromo takes amount from the promo that expires after the Unix time start, other deposits and earnings. It returns the rest.
 func (a *replayedAccount) usePromo(amount, start int64) int64 {
 	if amount == 0 {
 		return 0
 	}
-	spared, rest := a.sumGifts(start), amount
-	for index := 0; index < len(a.gifts) && rest > 0; index++ {
-		if a.gifts[index].expiresAt > start {
-			rest = debitCounter(&a.gifts[index].remaining, rest)
+	spared, rest := a.sumExpiringPromo(start), amount
+	for index := 0; index < len(a.expiringPromos) && rest > 0; index++ {
+		if a.expiringPromos[index].expiresAt > start {
+			rest = debitCounter(&a.expiringPromos[index].remaining, rest)
 		}
 	}
 	used := min(amount, a.deposits.Promo-spared)
@@ -100,7 +101,7 @@ func (a *replayedAccount) applySegment(segment *segment, usedClasses []payword.C
 
 // timelineReplay applies steps to a copy of an account.
 type timelineReplay struct {
-	shard   *Shard
+	billing billing
 	row     *accountRow
 	account replayedAccount
 	// histories is indexed by class, and loaded on demand. Without keepsHistories, no step may be a stepChargeback.
@@ -126,9 +127,9 @@ type stepOutcome struct {
 }
 
 // replayTimeline applies all of t, with the usedClasses of replayedAccount.applySegment.
-func (s *Shard) replayTimeline(row *accountRow, t *timeline, usedClasses []payword.Class) *timelineReplay {
+func (b billing) replayTimeline(row *accountRow, t *timeline, usedClasses []payword.Class) *timelineReplay {
 	replay := &timelineReplay{
-		shard: s, row: row, account: t.base.clone(), outcomes: make([]stepOutcome, len(t.steps)),
+		billing: b, row: row, account: t.base.clone(), outcomes: make([]stepOutcome, len(t.steps)),
 		keepsHistories: slices.ContainsFunc(t.steps, func(step timelineStep) bool { return step.kind == stepChargeback }),
 	}
 	for index := range t.steps {
@@ -144,7 +145,7 @@ func (s *Shard) replayTimeline(row *accountRow, t *timeline, usedClasses []paywo
 
 func (r *timelineReplay) ensureHistory(class payword.Class) *loadedHistory {
 	if r.histories[class] == nil {
-		r.histories[class] = r.shard.loadBillingHistory(r.row, class, *r.account.deposits.Of(class))
+		r.histories[class] = r.billing.loadBillingHistory(r.row, class, *r.account.deposits.Of(class))
 	}
 	return r.histories[class]
 }
@@ -152,7 +153,7 @@ func (r *timelineReplay) ensureHistory(class payword.Class) *loadedHistory {
 func (r *timelineReplay) storeHistories() {
 	for class, history := range r.histories {
 		if history != nil {
-			r.shard.storeBillingHistory(r.row, payword.Class(class), history)
+			r.billing.storeBillingHistory(r.row, payword.Class(class), history)
 		}
 	}
 }
@@ -177,12 +178,13 @@ func (r *timelineReplay) applyStep(step *timelineStep) stepOutcome {
 	case stepNone, stepBoundary:
 	case stepOverdue:
 		account.overdueUntil = step.level
-	case stepGift:
-		index := len(account.gifts)
-		for index > 0 && account.gifts[index-1].expiresAt > step.level {
+	case stepExpiringPromo:
+		index := len(account.expiringPromos)
+		for index > 0 && account.expiringPromos[index-1].expiresAt > step.level {
 			index--
 		}
-		account.gifts, change = slices.Insert(account.gifts, index, gift{step.lotNumber, step.level, step.amount}), step.amount
+		account.expiringPromos = slices.Insert(account.expiringPromos, index, expiringPromo{step.lotNumber, step.level, step.amount})
+		change = step.amount
 	case stepDeposit, stepTopUp:
 		change = step.amount - account.returnEarnings(step)
 	case stepAdjustment, stepLowering:
@@ -190,12 +192,13 @@ func (r *timelineReplay) applyStep(step *timelineStep) stepOutcome {
 		outcome.taken = account.correctDeposits(step)
 		change = -outcome.taken
 	case stepExpiry:
-		if index := slices.IndexFunc(account.gifts, func(gift gift) bool { return gift.lotNumber == step.lotNumber }); index >= 0 {
-			outcome.taken = min(step.amount, account.gifts[index].remaining)
-			// The gift is among the first, so this moves few others.
-			copy(account.gifts[1:], account.gifts[:index])
-			account.gifts, *deposits = account.gifts[1:], *deposits-outcome.taken
-			// The tokens of a chain that detachFirstSteps has moved behind the gift cannot use what the expiry has taken.
+		if index := slices.IndexFunc(account.expiringPromos, func(promo expiringPromo) bool { return promo.lotNumber == step.lotNumber }); index >= 0 {
+			outcome.taken = min(step.amount, account.expiringPromos[index].remaining)
+			// The promo is among the first, so this moves few others.
+			copy(account.expiringPromos[1:], account.expiringPromos[:index])
+			account.expiringPromos = account.expiringPromos[1:]
+			*deposits -= outcome.taken
+			// The tokens of a chain that detachFirstSteps has moved behind the promo cannot use what the expiry has taken.
 			account.usePromo(max(0, step.taken-outcome.taken), 0)
 			outcome.taken = max(outcome.taken, step.taken)
 		}
@@ -245,8 +248,8 @@ func (a *replayedAccount) returnEarnings(step *timelineStep) int64 {
 	return amount
 }
 
-// restoreTakenDeposits makes earnings pay for the tokens that have used deposits which the correction of step has
-// already taken. That happens if detachFirstSteps has moved their chain behind those deposits.
+// restoreTakenDeposits repairs the replay after detachFirstSteps has moved a chain. Its tokens may now seem to have
+// used deposits that the correction of step has already taken, so earnings pay for those tokens instead.
 func (r *timelineReplay) restoreTakenDeposits(step *timelineStep) {
 	deposits, earnings := r.account.deposits.Of(step.class), r.account.earnings.Of(step.class)
 	amount := min(step.taken-*deposits, *earnings)
@@ -261,19 +264,19 @@ func (r *timelineReplay) restoreTakenDeposits(step *timelineStep) {
 	*deposits, *earnings = *deposits+amount, *earnings-amount
 }
 
-// correctDeposits returns what step takes, and removes it from the gifts.
+// correctDeposits returns what step takes, and removes it from the expiring promo.
 func (a *replayedAccount) correctDeposits(step *timelineStep) int64 {
 	deposits := *a.deposits.Of(step.class)
 	if step.class != payword.Promo {
 		return min(step.amount, deposits)
 	}
 	if step.precedesVersion4 {
-		// It has already reduced the gifts.
-		return max(0, min(step.amount, deposits-a.sumGifts(math.MaxInt64)))
+		// It has already reduced the expiring promo.
+		return max(0, min(step.amount, deposits-a.sumExpiringPromo(math.MaxInt64)))
 	}
 	rest := step.amount
-	for index := 0; index < len(a.gifts) && rest > 0; index++ {
-		rest = debitCounter(&a.gifts[index].remaining, rest)
+	for index := 0; index < len(a.expiringPromos) && rest > 0; index++ {
+		rest = debitCounter(&a.expiringPromos[index].remaining, rest)
 	}
 	return min(step.amount, deposits)
 }

@@ -18,9 +18,9 @@ type expiryAnchors map[uint32][]uint32
 
 // findPrecedingLot returns the number of the lot after which a lot that expires at the Unix time
 // expiresAt belongs in the list of funds, or 0 for its start. A lot with an expiresAt of 0 belongs at the end.
-func (s *Shard) findPrecedingLot(funds *funds, expiresAt int64) (precedingNumber uint32) {
-	readLot := func(number uint32) *lot { return &s.lots.readRow(number - 1).value }
-	anchors := s.expiryAnchors[funds.accountIndex]
+func (b billing) findPrecedingLot(funds *funds, expiresAt int64) (precedingNumber uint32) {
+	readLot := func(number uint32) *lot { return &b.lots.readRow(number - 1).value }
+	anchors := b.expiryAnchors[funds.accountIndex]
 	index := sort.Search(len(anchors), func(index int) bool { return expiresAt != 0 && readLot(anchors[index]).expiresAt > expiresAt })
 	// A lot that has left the list has no successor. Neither has the last one, which is then found from an earlier anchor.
 	for index > 0 && readLot(anchors[index-1]).next == 0 {
@@ -41,9 +41,10 @@ func (s *Shard) findPrecedingLot(funds *funds, expiresAt int64) (precedingNumber
 			anchors = slices.Insert(anchors, index, number)
 			index++
 		}
-		precedingNumber, number = number, next.next
+		precedingNumber = number
+		number = next.next
 	}
-	s.storeAnchors(funds.accountIndex, anchors)
+	b.storeAnchors(funds.accountIndex, anchors)
 	return precedingNumber
 }
 

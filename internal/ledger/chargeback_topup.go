@@ -6,9 +6,10 @@ import (
 	"slices"
 )
 
-// At op.Version3, a top-up pays for a level, and credits only what the allowance lacks of it. If an earlier deposit
-// is charged back, the top-up assumes the part of that deposit that it counted towards its level, as
-// if the chargeback had come first. See journal/decisions/chargebacks-and-corrections.md.
+// A top-up pays for a level, and credits only what the allowance lacks of it. If an earlier deposit is then charged
+// back in full, the viewer ends below a level that it has paid for. At op.Version3, the top-up therefore assumes the
+// part of that deposit that it counted towards its level, as if the chargeback had come first. See
+// journal/decisions/chargebacks-and-corrections.md.
 
 // topUpCount covers the monthly top-ups of the default Policy.DisputeWindow.
 const topUpCount = 4
@@ -38,8 +39,8 @@ func buildAssumedKey(row *accountRow, fingerprint uint32) *[16]byte {
 }
 
 // recordTopUp lists a top-up to level that found allowance. Without any, it still ends what earlier deposits left.
-func (s *Shard) recordTopUp(row *accountRow, reference Reference, level, allowance int64) {
-	list := s.topUpLists.ensureValue(&s.versions, &row.key)
+func (c chargebacks) recordTopUp(row *accountRow, reference Reference, level, allowance int64) {
+	list := c.topUpLists.ensureValue(&c.versions, &row.key)
 	copy(list[:], list[1:])
 	list[topUpCount-1] = topUp{computeTopUpFingerprint(reference), saturateUint32(min(allowance, level)), saturateUint32(max(0, allowance-level))}
 }
@@ -54,12 +55,12 @@ func (s *state) readAssumedAllowance(row *accountRow, reference Reference) int64
 
 // deductLaterTopUps returns the part of amount, from the chargeback of the top-up with reference, that no later top-up assumes.
 // At most unusedLimit of that part was left after the last of them.
-func (s *Shard) deductLaterTopUps(row *accountRow, reference Reference, amount int64) (rest, unusedLimit int64) {
-	listIndex, found := s.topUpLists.findRow(&row.key)
+func (c chargebacks) deductLaterTopUps(row *accountRow, reference Reference, amount int64) (rest, unusedLimit int64) {
+	listIndex, found := c.topUpLists.findRow(&row.key)
 	if !found {
 		return amount, amount
 	}
-	list := s.topUpLists.editRow(&s.versions, listIndex).value[:]
+	list := c.topUpLists.editRow(&c.versions, listIndex).value[:]
 	// A deposit that is not listed precedes all that are.
 	ownIndex := slices.IndexFunc(list, func(listed topUp) bool { return listed.fingerprint == computeTopUpFingerprint(reference) })
 	if ownIndex >= 0 {
@@ -76,8 +77,9 @@ func (s *Shard) deductLaterTopUps(row *accountRow, reference Reference, amount i
 		excess := min(unused, later.excess)
 		assumed := min(unused-excess, later.carried)
 		later.carried, later.excess, unused = later.carried-assumed, later.excess-excess, excess
-		if amount -= int64(assumed); assumed > 0 {
-			*s.assumedAllowances.ensureValue(&s.versions, buildAssumedKey(row, later.fingerprint)) += int64(assumed)
+		amount -= int64(assumed)
+		if assumed > 0 {
+			*c.assumedAllowances.ensureValue(&c.versions, buildAssumedKey(row, later.fingerprint)) += int64(assumed)
 		}
 	}
 	return amount, int64(unused)

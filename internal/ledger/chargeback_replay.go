@@ -6,8 +6,9 @@ import (
 	"github.com/novellastream/chunkpay/payword"
 )
 
-// From op.Version4, a chargeback takes the fall of the deposits, less the use that they do
-// not cover, when the account's billingHistory is replayed without its deposit.
+// A deposit that is charged back may be unused, spent, or already taken by a correction. From op.Version4, the ledger
+// finds out by replaying the account's billingHistory without it. The chargeback takes the amount by which the
+// deposits then end lower, plus the use that they no longer cover.
 
 // unrecordedDeposit is what is known of a deposit that precedes the billingHistory.
 type unrecordedDeposit struct {
@@ -21,19 +22,19 @@ type unrecordedDeposit struct {
 }
 
 // replayChargeback takes the deposit of record back. A lot under reference has the outcome.
-func (s *Shard) replayChargeback(record *depositRecord, reference Reference) {
-	row, t := s.ensureTimeline(record.accountIndex)
+func (c chargebacks) replayChargeback(record *depositRecord, reference Reference) {
+	row, t := c.ensureTimeline(record.accountIndex)
 	step := timelineStep{
 		kind: stepChargeback, class: record.class, fingerprint: computeFingerprint(reference), amount: record.credited, level: record.requested,
 		isRecorded: record.flags&flagInBillingHistory != 0, deposit: unrecordedDeposit{amount: record.credited, unusedLimit: record.credited},
-		lotNumber: s.storeLot(reference, lot{accountIndex: record.accountIndex, class: record.class, cause: causeChargeback, isDue: 1}),
+		lotNumber: c.storeLot(reference, lot{accountIndex: record.accountIndex, class: record.class, cause: causeChargeback, isDue: 1}),
 	}
 	if !step.isRecorded {
-		step.deposit = s.deductEarlierLists(row, record, reference)
-		s.chargeReleasedEscrow(t, step.lotNumber)
+		step.deposit = c.deductEarlierLists(row, record, reference)
+		c.chargeReleasedEscrow(t, step.lotNumber)
 	}
-	s.appendStep(t, step)
-	s.advanceTimeline(row, t, step.lotNumber)
+	c.appendStep(t, step)
+	c.advanceTimeline(row, t, step.lotNumber)
 }
 
 // omitDeposit removes the deposit of the chargeback step, and returns what that takes.
@@ -53,13 +54,17 @@ func (h *loadedHistory) omitDeposit(step *timelineStep) (amount, shortfall int64
 		overlap := min(known.amount, h.droppedOverlap)
 		unused = min(known.amount-overlap, known.unusedLimit+known.unusedMargin, h.baseDeposits)
 		doubtful = max(0, unused-known.unusedLimit)
-		h.droppedOverlap, h.baseDeposits = h.droppedOverlap-overlap, h.baseDeposits-unused
+		h.droppedOverlap -= overlap
+		h.baseDeposits -= unused
 		corrected := min(known.amount-overlap-unused, known.mayBeCorrected)
-		amount, shortfall = known.amount-overlap-unused-corrected, known.shortfall+overlap+corrected
+		amount = known.amount - overlap - unused - corrected
+		shortfall = known.shortfall + overlap + corrected
 	}
 	after := h.replayRecords()
 	fall := before.computeFall(after)
-	if h.deposits, amount = after.deposits, amount+fall; ownIndex < 0 && step.isRecorded {
+	h.deposits = after.deposits
+	amount += fall
+	if ownIndex < 0 && step.isRecorded {
 		shortfall = step.amount - amount
 	} else if step.class == payword.Cash {
 		// No list has the later deposits of cash, so unused is an upper bound, and what the records absorb of it may have been used.
@@ -77,7 +82,9 @@ func (h *loadedHistory) omitDeposit(step *timelineStep) (amount, shortfall int64
 // limitChargeback keeps outcome within the range that a step with isDetached has announced. unusedPart is the part that is not use.
 func (h *loadedHistory) limitChargeback(step *timelineStep, outcome *stepOutcome, unusedPart int64) {
 	deducted := min(h.overcharge, outcome.taken-unusedPart)
-	h.overcharge, outcome.taken, outcome.shortfall = h.overcharge-deducted, outcome.taken-deducted, outcome.shortfall+deducted
+	h.overcharge -= deducted
+	outcome.taken -= deducted
+	outcome.shortfall += deducted
 	if step.isDetached {
 		h.overcharge += max(0, step.taken-outcome.taken)
 		excess := max(0, outcome.taken-step.limit)
@@ -88,35 +95,36 @@ func (h *loadedHistory) limitChargeback(step *timelineStep, outcome *stepOutcome
 
 // deductEarlierLists applies the corrections and top-ups that op.Version3 listed after the deposit of
 // record. Those lists have no common order, so each is deducted as if it had come first.
-func (s *Shard) deductEarlierLists(row *accountRow, record *depositRecord, reference Reference) unrecordedDeposit {
+func (c chargebacks) deductEarlierLists(row *accountRow, record *depositRecord, reference Reference) unrecordedDeposit {
 	amount, assumed, unusedLimit, unusedMargin := record.credited, int64(0), int64(math.MaxInt64), int64(0)
 	if record.class == payword.Allowance {
-		amount += s.deductEarlierCorrections(row, record, s.readAssumedAllowance(row, reference))
-		mayLackTopUps := s.mayLackLaterTopUps(row, reference)
+		amount += c.deductEarlierCorrections(row, record, c.readAssumedAllowance(row, reference))
+		mayLackTopUps := c.mayLackLaterTopUps(row, reference)
 		var rest int64
-		rest, unusedLimit = s.deductLaterTopUps(row, reference, amount)
-		if assumed = amount - rest; mayLackTopUps {
+		rest, unusedLimit = c.deductLaterTopUps(row, reference, amount)
+		assumed = amount - rest
+		if mayLackTopUps {
 			// This deducts nothing. It lowers correction.depositsLeft for the top-ups that have assumed the deposit.
-			s.deductCorrections(row, record, amount, amount)
+			c.deductCorrections(row, record, amount, amount)
 			return unrecordedDeposit{shortfall: rest}
 		}
-		unusedMargin = s.computeUnusedMargin(row, record)
+		unusedMargin = c.computeUnusedMargin(row, record)
 	}
-	rest, released := s.deductCorrections(row, record, amount, assumed)
+	rest, released := c.deductCorrections(row, record, amount, assumed)
 	deducted := amount - rest
 	return unrecordedDeposit{
 		amount: amount - assumed - deducted - released, unusedLimit: unusedLimit, unusedMargin: unusedMargin, shortfall: min(assumed, deducted),
-		mayBeCorrected: s.computeCorrectionsInDebt(row, record),
+		mayBeCorrected: c.computeCorrectionsInDebt(row, record),
 	}
 }
 
 // deductEarlierCorrections returns assumed, which the top-up of record has from earlier deposits, less what corrections had taken of those before the top-up.
-func (s *Shard) deductEarlierCorrections(row *accountRow, record *depositRecord, assumed int64) int64 {
-	list := s.readCorrectionList(row)
-	for _, earlier := range s.listCorrections(list, list.count)[:int(list.count)-len(s.listLaterCorrections(row, record))] {
-		lotRow := s.lots.readRow(earlier.lotIndex)
-		if index, found := s.assumedAllowances.findRow(&lotRow.key); found {
-			kept := &s.assumedAllowances.editRow(&s.versions, index).value
+func (c chargebacks) deductEarlierCorrections(row *accountRow, record *depositRecord, assumed int64) int64 {
+	list := c.readCorrectionList(row)
+	for _, earlier := range c.listCorrections(list, list.count)[:int(list.count)-len(c.listLaterCorrections(row, record))] {
+		lotRow := c.lots.readRow(earlier.lotIndex)
+		if index, found := c.assumedAllowances.findRow(&lotRow.key); found {
+			kept := &c.assumedAllowances.editRow(&c.versions, index).value
 			part := min(assumed, *kept, lotRow.value.taken-earlier.deducted)
 			assumed, *kept, earlier.deducted = assumed-part, *kept-part, earlier.deducted+part
 		}
@@ -124,27 +132,30 @@ func (s *Shard) deductEarlierCorrections(row *accountRow, record *depositRecord,
 	return assumed
 }
 
-// computeCorrectionsInDebt returns the most that the corrections after the cash deposit of record can have taken of it, beyond what deductCorrections finds.
-// During a debt, correction.depositsLeft included the escrow of another deposit that had been charged back. Nothing says whether there was such a debt.
-func (s *Shard) computeCorrectionsInDebt(row *accountRow, record *depositRecord) (sum int64) {
-	if record.class != payword.Cash || s.totals.DebtIncurred == 0 {
+// computeCorrectionsInDebt allows for an error of op.Version3. During a debt, correction.depositsLeft included the
+// escrow of another deposit that had been charged back, and nothing says whether there was such a debt. It returns the
+// most that the corrections after the cash deposit of record can have taken of it, beyond what deductCorrections
+// finds.
+func (c chargebacks) computeCorrectionsInDebt(row *accountRow, record *depositRecord) (sum int64) {
+	if record.class != payword.Cash || c.totals.DebtIncurred == 0 {
 		return 0
 	}
-	for _, later := range s.listLaterCorrections(row, record) {
-		if lot := &s.lots.readRow(later.lotIndex).value; lot.class == record.class {
+	for _, later := range c.listLaterCorrections(row, record) {
+		if lot := &c.lots.readRow(later.lotIndex).value; lot.class == record.class {
 			sum += lot.taken + lot.remaining - later.deducted
 		}
 	}
-	extension := s.ensureExtension(&row.value)
+	extension := c.ensureExtension(&row.value)
 	return max(0, min(sum, extension.disputable[0]+extension.disputable[1]-record.credited))
 }
 
-// computeUnusedMargin returns the most that earlier chargebacks have matched with the corrections after the deposit of record.
-// They lowered topUp.excess by that part too, although the allowance may then have remained, as part of this deposit.
-func (s *Shard) computeUnusedMargin(row *accountRow, record *depositRecord) (margin int64) {
-	for _, later := range s.listLaterCorrections(row, record) {
+// computeUnusedMargin allows for an error of op.Version3. A chargeback lowered topUp.excess also by the part that it
+// matched with corrections, although that allowance may have remained, as part of the deposit of record. It returns
+// the most that earlier chargebacks have matched with the corrections after that deposit.
+func (c chargebacks) computeUnusedMargin(row *accountRow, record *depositRecord) (margin int64) {
+	for _, later := range c.listLaterCorrections(row, record) {
 		// The shortfall includes what the correction released to a chargeback.
-		if lot := &s.lots.readRow(later.lotIndex).value; lot.class == record.class {
+		if lot := &c.lots.readRow(later.lotIndex).value; lot.class == record.class {
 			margin = min(margin+later.deducted+lot.shortfall, MaxAmount)
 		}
 	}

@@ -14,9 +14,9 @@ import (
 
 // chargeReleasedEscrow gives the lot with lotNumber what deductCorrections has released of the corrections that
 // were pending at the upgrade.
-func (s *Shard) chargeReleasedEscrow(t *timeline, lotNumber uint32) {
+func (c chargebacks) chargeReleasedEscrow(t *timeline, lotNumber uint32) {
 	kind := stepWithhold
-	if s.version < op.Version5 {
+	if c.version < op.Version5 {
 		// Version 4 charges both parts in the correction's position.
 		kind = stepCharge
 	}
@@ -26,7 +26,7 @@ func (s *Shard) chargeReleasedEscrow(t *timeline, lotNumber uint32) {
 		if !step.precedesVersion4 || step.kind != stepAdjustment {
 			continue
 		}
-		released := step.amount - step.taken - s.lots.readRow(step.lotNumber-1).value.remaining
+		released := step.amount - step.taken - c.lots.readRow(step.lotNumber-1).value.remaining
 		if released <= 0 {
 			continue
 		}
@@ -37,7 +37,7 @@ func (s *Shard) chargeReleasedEscrow(t *timeline, lotNumber uint32) {
 		t.steps = slices.Insert(t.steps, index+1, added)
 	}
 	if kind == stepWithhold && charge.amount > 0 {
-		s.appendStep(t, charge)
+		c.appendStep(t, charge)
 	}
 }
 

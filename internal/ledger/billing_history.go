@@ -10,11 +10,13 @@ import (
 	"github.com/novellastream/chunkpay/payword"
 )
 
-// From op.Version4, an account with a disputable deposit keeps the recent billing operations of
-// its cash and of its allowance, with the use of deposits between them. A chargeback replays
-// them without its deposit. Use is the fall of the deposits from one operation to the next, so
-// payments never touch this state, and it ends where the account's timeline begins.
-// See journal/bugs/K58-chargeback-amounts.md.
+// A chargeback must leave an account as if the deposit had never been made. Its amount is not enough for that, since a
+// later top-up may have credited less because of the deposit, and a later correction may have taken it already.
+//
+// From op.Version4, an account with a disputable deposit therefore keeps the recent billing operations of its cash and
+// of its allowance, with the use of deposits between them. A chargeback replays them without its deposit. Use is the
+// fall of the deposits from one operation to the next, so payments never touch this state. The history ends where the
+// account's timeline begins. See journal/bugs/K58-chargeback-amounts.md.
 
 const (
 	// A history keeps its last minBillingRecordCount records, and those of the last
@@ -29,9 +31,11 @@ const (
 type billingHistory struct {
 	// baseDeposits preceded the first record.
 	baseDeposits int64
-	// droppedOverlap is the most that dropped records can have taken of earlier deposits, or paid for again.
+	// A record that was dropped can no longer be replayed. droppedOverlap is the most that such records can have taken
+	// of earlier deposits, or paid for again, and a chargeback of an earlier deposit leaves that much.
 	droppedOverlap int64
-	// overcharge is what chargebacks had taken beyond their replays when their chains were moved. Later ones charge that much less use.
+	// Moving the chains before a chargeback can lower its replay below what it has already taken. overcharge is that
+	// difference, and later chargebacks charge that much less use.
 	overcharge int64
 	// use followed the last record, and left deposits. Invariant: a replay ends with deposits.
 	use, deposits int64
@@ -113,43 +117,46 @@ type loadedHistory struct {
 	storedCount int
 }
 
-func (s *Shard) needsBillingHistory(account *account, class payword.Class) bool {
-	return s.version >= op.Version4 && class != payword.Promo && s.hasDisputableDeposit(account)
+func (b billing) needsBillingHistory(account *account, class payword.Class) bool {
+	return b.version >= op.Version4 && class != payword.Promo && b.hasDisputableDeposit(account)
 }
 
-func (s *Shard) computeDay() uint16 { return uint16(s.entry.wallMillis / dayDuration.Milliseconds()) }
+func (b billing) computeDay() uint16 { return uint16(b.entry.wallMillis / dayDuration.Milliseconds()) }
 
 // loadBillingHistory returns the history of class, or a new one that starts with deposits.
-func (s *Shard) loadBillingHistory(row *accountRow, class payword.Class, deposits int64) *loadedHistory {
-	history := &loadedHistory{billingHistory: billingHistory{baseDeposits: deposits, deposits: deposits}, disputeWindow: s.policy.DisputeWindow}
-	if index, found := s.billingHistories.findRow(buildHistoryKey(row, class)); found {
-		history.billingHistory = s.billingHistories.readRow(index).value
+func (b billing) loadBillingHistory(row *accountRow, class payword.Class, deposits int64) *loadedHistory {
+	history := &loadedHistory{billingHistory: billingHistory{baseDeposits: deposits, deposits: deposits}, disputeWindow: b.policy.DisputeWindow}
+	if index, found := b.billingHistories.findRow(buildHistoryKey(row, class)); found {
+		history.billingHistory = b.billingHistories.readRow(index).value
 	}
 	history.records = make([]billingRecord, 0, history.recordCount+1)
-	for number := history.firstNumber; number != 0; number = s.billingRecords.readRow(number - 1).nextNumber {
-		history.records = append(history.records, *s.billingRecords.readRow(number - 1))
+	for number := history.firstNumber; number != 0; number = b.billingRecords.readRow(number - 1).nextNumber {
+		history.records = append(history.records, *b.billingRecords.readRow(number - 1))
 	}
 	history.storedCount = len(history.records)
 	return history
 }
 
 // storeBillingHistory replaces the history of class, and reuses the rows of its records.
-func (s *Shard) storeBillingHistory(row *accountRow, class payword.Class, history *loadedHistory) {
-	stored := s.billingHistories.ensureValue(&s.versions, buildHistoryKey(row, class))
+func (b billing) storeBillingHistory(row *accountRow, class payword.Class, history *loadedHistory) {
+	stored := b.billingHistories.ensureValue(&b.versions, buildHistoryKey(row, class))
 	if stored.lastNumber != 0 {
-		s.billingRecords.editRow(&s.versions, stored.lastNumber-1).nextNumber = s.freeBillingRecordNumber
-		s.freeBillingRecordNumber = stored.firstNumber
+		b.billingRecords.editRow(&b.versions, stored.lastNumber-1).nextNumber = b.freeBillingRecordNumber
+		b.freeBillingRecordNumber = stored.firstNumber
 	}
 	*stored = history.billingHistory
-	stored.firstNumber, stored.lastNumber, stored.recordCount = 0, 0, uint32(len(history.records))
+	stored.firstNumber = 0
+	stored.lastNumber = 0
+	stored.recordCount = uint32(len(history.records))
 	link := &stored.firstNumber
 	for _, record := range history.records {
-		if stored.lastNumber = s.freeBillingRecordNumber; stored.lastNumber == 0 {
-			stored.lastNumber = s.billingRecords.appendRow(&s.versions) + 1
+		stored.lastNumber = b.freeBillingRecordNumber
+		if stored.lastNumber == 0 {
+			stored.lastNumber = b.billingRecords.appendRow(&b.versions) + 1
 		}
-		slot := s.billingRecords.editRow(&s.versions, stored.lastNumber-1)
+		slot := b.billingRecords.editRow(&b.versions, stored.lastNumber-1)
 		record.nextNumber = 0
-		s.freeBillingRecordNumber, *slot, *link = slot.nextNumber, record, stored.lastNumber
+		b.freeBillingRecordNumber, *slot, *link = slot.nextNumber, record, stored.lastNumber
 		link = &slot.nextNumber
 	}
 }
@@ -173,9 +180,11 @@ func (h *loadedHistory) replayRecords() replayState {
 			uses = append(uses, refundableUse{record.use, max(0, record.use-replayed.deposits)})
 		}
 		replayed.applyUse(record.use)
-		if replayed.applyOperation(record); hasRefund {
+		replayed.applyOperation(record)
+		if hasRefund {
 			canceled := uses.cancelUnpaidUse(record)
-			replayed.deposits, replayed.owed = replayed.deposits-canceled, replayed.owed-canceled
+			replayed.deposits -= canceled
+			replayed.owed -= canceled
 		}
 	}
 	replayed.applyUse(h.use)
@@ -207,7 +216,8 @@ func (h *loadedHistory) findRecord(fingerprint uint64) int {
 // recordUse brings the history up to the current deposits. Only a restore raises those without a record.
 func (h *loadedHistory) recordUse(deposits int64, day uint16) {
 	if use := h.deposits - deposits; use >= 0 {
-		h.use, h.deposits = h.use+use, deposits
+		h.use += use
+		h.deposits = deposits
 	} else {
 		h.appendRecord(billingRecord{kind: billingAddition, amount: -use, day: day})
 	}
@@ -219,8 +229,10 @@ func (h *loadedHistory) recordStep(step *timelineStep, deposits, change int64, o
 	added, moved := billingRecord{kind: billingAddition, amount: change, fingerprint: step.fingerprint, day: step.day}, int64(0)
 	if step.isLevel() {
 		counted := step.found - deposits
-		if added.kind = billingTopUp; step.kind == stepLowering {
-			added.kind, counted = billingLowering, min(step.found, step.level)-(deposits+change)
+		added.kind = billingTopUp
+		if step.kind == stepLowering {
+			added.kind = billingLowering
+			counted = min(step.found, step.level) - (deposits + change)
 		}
 		// The level has counted escrow that turned out to be used. That use follows the operation, or else lowers its level.
 		if counted > 0 {
@@ -240,10 +252,12 @@ func (h *loadedHistory) recordStep(step *timelineStep, deposits, change int64, o
 			added.amount -= h.removeLatestUse(added.amount)
 		}
 	} else if escrow := min(step.limit, deposits+change); step.isDetached && escrow > 0 {
-		added.kind, added.fingerprint = billingDetachedCorrection, uint64(escrow)
+		added.kind = billingDetachedCorrection
+		added.fingerprint = uint64(escrow)
 	}
 	h.appendRecord(added)
-	h.use, h.deposits = moved, h.deposits-moved
+	h.use = moved
+	h.deposits -= moved
 }
 
 // removeTokens removes up to amount of tokens from the use, latest first, and returns what it has removed.
@@ -270,13 +284,15 @@ func (h *loadedHistory) removeLatestUse(amount int64) (removed int64) {
 func (h *loadedHistory) removeUse(index int, amount int64) int64 {
 	counter, change := &h.baseDeposits, amount
 	if index >= 0 {
-		if counter = &h.use; index < len(h.records) {
+		counter = &h.use
+		if index < len(h.records) {
 			counter = &h.records[index].use
 		}
 		amount = min(amount, *counter)
 		change = -amount
 	}
-	if *counter += change; amount > 0 && h.replayRecords().deposits != h.deposits+amount {
+	*counter += change
+	if amount > 0 && h.replayRecords().deposits != h.deposits+amount {
 		*counter -= change
 		return 0
 	}
@@ -284,8 +300,9 @@ func (h *loadedHistory) removeUse(index int, amount int64) int64 {
 	return amount
 }
 
-// trimUncoveredAmounts lowers each use and correction to what the deposits cover. That changes no later
-// chargeback, because earlier ones have charged the rest, and fewer deposits would not cover it either.
+// trimUncoveredAmounts prepares a change of past use, which is simple only if deposits covered all of it. It lowers
+// each use and correction to what the deposits cover. That changes no later chargeback, because earlier ones have
+// charged the rest, and fewer deposits would not cover it either.
 func (h *loadedHistory) trimUncoveredAmounts() {
 	replayed, uses := replayState{deposits: h.baseDeposits}, make(refundableUses, 0, len(h.records))
 	for index := range h.records {
@@ -293,7 +310,8 @@ func (h *loadedHistory) trimUncoveredAmounts() {
 		uses = append(uses, refundableUse{record.use, max(0, record.use-replayed.deposits)})
 		record.use = min(record.use, replayed.deposits)
 		record.amount -= uses.cancelUnpaidUse(record)
-		if replayed.applyUse(record.use); record.kind == billingAddition {
+		replayed.applyUse(record.use)
+		if record.kind == billingAddition {
 			record.amount = max(record.amount, -replayed.deposits)
 		}
 		replayed.applyOperation(record)
@@ -327,7 +345,9 @@ func (h *loadedHistory) dropFirstRecord() {
 	if record.kind == billingTopUp && record.isChargedBack == 0 {
 		overlap = min(found, record.amount)
 	}
-	h.baseDeposits, h.droppedOverlap, h.records = replayed.deposits, min(h.droppedOverlap+overlap, MaxAmount), h.records[1:]
+	h.baseDeposits = replayed.deposits
+	h.droppedOverlap = min(h.droppedOverlap+overlap, MaxAmount)
+	h.records = h.records[1:]
 	h.storedCount = max(0, h.storedCount-1)
 }
 
@@ -336,7 +356,9 @@ func (s *state) checkBillingHistoryStructure() error {
 	var linkedCount uint32
 	measureList := func(number uint32) (length, lastNumber uint32) {
 		for ; number != 0 && number <= s.billingRecords.rowCount && linkedCount <= s.billingRecords.rowCount; number = s.billingRecords.readRow(number - 1).nextNumber {
-			length, lastNumber, linkedCount = length+1, number, linkedCount+1
+			length++
+			lastNumber = number
+			linkedCount++
 		}
 		return length, max(lastNumber, number)
 	}

@@ -15,14 +15,14 @@ import (
 const maxExpiriesPerOperation = 16384
 
 func init() {
-	registerHandler((*Shard).depositExpiring)
-	registerHandler((*Shard).expirePromo)
+	registerBillingHandler(billing.depositExpiring)
+	registerBillingHandler(billing.expirePromo)
 }
 
-func (s *Shard) depositExpiring(deposit *op.DepositExpiring, result *Result) protocol.Code {
+func (b billing) depositExpiring(deposit *op.DepositExpiring, result *Result) protocol.Code {
 	record := depositRecord{requested: deposit.Amount, class: payword.Promo}
-	if code, isRepeat := s.checkRepeat(deposit, &record, result); isRepeat {
-		if index, found := s.lots.findRow((*[16]byte)(&deposit.Reference)); found && s.lots.readRow(index).value.expiresAt != deposit.ExpiresAt {
+	if code, isRepeat := b.checkRepeat(deposit, &record, result); isRepeat {
+		if index, found := b.lots.findRow((*[16]byte)(&deposit.Reference)); found && b.lots.readRow(index).value.expiresAt != deposit.ExpiresAt {
 			return protocol.CodeConflict
 		}
 		return code
@@ -30,94 +30,97 @@ func (s *Shard) depositExpiring(deposit *op.DepositExpiring, result *Result) pro
 	switch {
 	case deposit.Amount <= 0:
 		return protocol.CodeInvalidArgument
-	case deposit.ExpiresAt <= max(0, s.entry.wallMillis/1000):
+	case deposit.ExpiresAt <= max(0, b.entry.wallMillis/1000):
 		return protocol.CodeExpired
-	case s.wouldOverflow(deposit.Amount):
+	case b.wouldOverflow(deposit.Amount):
 		return protocol.CodeOverflow
 	}
-	accountIndex, _ := s.ensureAccount(&deposit.Account)
-	record.credited, result.Amount = deposit.Amount, deposit.Amount
-	s.storeRecord(deposit, accountIndex, record)
-	s.totals.Deposited.Promo += deposit.Amount
-	s.emitOperation(Event{Kind: EventDeposited, Class: payword.Promo, Amount: deposit.Amount}, deposit)
+	accountIndex, _ := b.ensureAccount(&deposit.Account)
+	record.credited = deposit.Amount
+	result.Amount = deposit.Amount
+	b.storeRecord(deposit, accountIndex, record)
+	b.totals.Deposited.Promo += deposit.Amount
+	b.emitOperation(Event{Kind: EventDeposited, Class: payword.Promo, Amount: deposit.Amount}, deposit)
 	added := lot{remaining: deposit.Amount, expiresAt: deposit.ExpiresAt, accountIndex: accountIndex, class: payword.Promo, cause: causeExpiry}
-	step := timelineStep{kind: stepGift, class: payword.Promo, amount: deposit.Amount, level: deposit.ExpiresAt}
-	if s.needsTimeline(s.accounts.editRow(&s.versions, accountIndex), &step) {
-		s.ensureTimeline(accountIndex)
+	step := timelineStep{kind: stepExpiringPromo, class: payword.Promo, amount: deposit.Amount, level: deposit.ExpiresAt}
+	if b.needsTimeline(b.accounts.editRow(&b.versions, accountIndex), &step) {
+		b.ensureTimeline(accountIndex)
 	}
-	step.lotNumber = s.insertLot(deposit.Reference, added)
-	heap.Push(&s.expiries, expiry{deposit.ExpiresAt, step.lotNumber - 1})
-	s.addDeposit(accountIndex, step)
+	step.lotNumber = b.insertLot(deposit.Reference, added)
+	heap.Push(&b.expiries, expiry{deposit.ExpiresAt, step.lotNumber - 1})
+	b.addDeposit(accountIndex, step)
 	return protocol.CodeOK
 }
 
-func (s *Shard) expirePromo(*op.ExpirePromo, *Result) protocol.Code {
+func (b billing) expirePromo(*op.ExpirePromo, *Result) protocol.Code {
 	// Each timeline advances once for many expiries.
 	var timelineIndexes []uint32
-	for count := 0; count < maxExpiriesPerOperation && s.expiries.hasDue(s.entry.wallMillis/1000); count++ {
-		index := heap.Pop(&s.expiries).(expiry).lotIndex
-		lotRow := s.lots.editRow(&s.versions, index)
-		expired, row := &lotRow.value, s.accounts.editRow(&s.versions, lotRow.value.accountIndex)
-		switch expired.isDue = 1; {
-		case s.version < op.Version4:
-			s.collectLots(row, payword.Promo, 0)
+	for count := 0; count < maxExpiriesPerOperation && b.expiries.hasDue(b.entry.wallMillis/1000); count++ {
+		index := heap.Pop(&b.expiries).(expiry).lotIndex
+		lotRow := b.lots.editRow(&b.versions, index)
+		expired, row := &lotRow.value, b.accounts.editRow(&b.versions, lotRow.value.accountIndex)
+		expired.isDue = 1
+		switch {
+		case b.version < op.Version4:
+			b.collectLots(row, payword.Promo, 0)
 		case expired.remaining == 0:
-		case row.value.flags&flagHasTimeline == 0 && s.editFunds(row).promoEscrow == 0:
-			s.unlinkLot(row, index+1)
+		case row.value.flags&flagHasTimeline == 0 && b.editFunds(row).promoEscrow == 0:
+			b.unlinkLot(row, index+1)
 			row.value.available.Promo -= expired.remaining
-			s.editFunds(row).addDeposits(payword.Promo, -expired.remaining)
-			s.recordLotDebit(row, lotRow, expired.remaining, 0, false)
+			b.editFunds(row).addDeposits(payword.Promo, -expired.remaining)
+			b.recordLotDebit(row, lotRow, expired.remaining, 0, false)
 		default:
-			_, t := s.ensureTimeline(expired.accountIndex)
-			s.unlinkLot(row, index+1)
-			s.appendStep(t, timelineStep{kind: stepExpiry, class: payword.Promo, lotNumber: index + 1, amount: expired.remaining})
+			_, t := b.ensureTimeline(expired.accountIndex)
+			b.unlinkLot(row, index+1)
+			b.appendStep(t, timelineStep{kind: stepExpiry, class: payword.Promo, lotNumber: index + 1, amount: expired.remaining})
 			timelineIndexes = append(timelineIndexes, expired.accountIndex)
 		}
 	}
 	slices.Sort(timelineIndexes)
 	for _, accountIndex := range slices.Compact(timelineIndexes) {
-		row, t := s.ensureTimeline(accountIndex)
-		s.advanceTimeline(row, t, 0)
+		row, t := b.ensureTimeline(accountIndex)
+		b.advanceTimeline(row, t, 0)
 	}
 	return protocol.CodeOK
 }
 
 // unlinkLot removes the lot with number from its account's list, where the next to expire is first.
-func (s *Shard) unlinkLot(row *accountRow, number uint32) {
-	funds := s.editFunds(row)
+func (b billing) unlinkLot(row *accountRow, number uint32) {
+	funds := b.editFunds(row)
 	link := &funds.firstLot
 	for *link != 0 && *link != number {
-		link = &s.lots.editRow(&s.versions, *link-1).value.next
+		link = &b.lots.editRow(&b.versions, *link-1).value.next
 	}
 	if *link == number {
-		lot := &s.lots.editRow(&s.versions, number-1).value
+		lot := &b.lots.editRow(&b.versions, number-1).value
 		*link, lot.next = lot.next, 0
 	}
 	if funds.firstLot == 0 {
 		row.value.flags &^= flagHasLots
-		s.storeAnchors(funds.accountIndex, nil)
+		b.storeAnchors(funds.accountIndex, nil)
 	}
 }
 
-// excludeOverduePromo makes the next chains of an account with flagHasLots spare the promo that an op.ExpirePromo
-// would take now, and returns its available part. The leader adds that operation only with a tick, and only if most members agree on the time.
-func (s *Shard) excludeOverduePromo(accountIndex uint32, row *accountRow) int64 {
+// excludeOverduePromo keeps new chains from using promo that is past its date. Such promo can stay in the balance for
+// a while, because the leader adds an op.ExpirePromo only with a tick, and only if most members agree on the time. It
+// needs an account with flagHasLots, and returns the available part of that promo.
+func (b billing) excludeOverduePromo(accountIndex uint32, row *accountRow) int64 {
 	var overdueUntil int64
-	for _, lotRow := range s.listLots(s.editFunds(row), payword.Promo) {
-		if lotRow.value.expiresAt > s.entry.wallMillis/1000 {
+	for _, lotRow := range b.listLots(b.editFunds(row), payword.Promo) {
+		if lotRow.value.expiresAt > b.entry.wallMillis/1000 {
 			break
 		}
 		overdueUntil = lotRow.value.expiresAt
 	}
-	if overdueUntil == 0 && (row.value.flags&flagHasTimeline == 0 || s.timelines[row.key].readOverdueUntil() == 0) {
+	if overdueUntil == 0 && (row.value.flags&flagHasTimeline == 0 || b.timelines[row.key].readOverdueUntil() == 0) {
 		return 0
 	}
-	_, t := s.ensureTimeline(accountIndex)
+	_, t := b.ensureTimeline(accountIndex)
 	if t.readOverdueUntil() != overdueUntil {
-		s.appendStep(t, timelineStep{kind: stepOverdue, level: overdueUntil})
+		b.appendStep(t, timelineStep{kind: stepOverdue, level: overdueUntil})
 	}
-	overdue := s.replayTimeline(row, t, Classes[:]).account.sumOverdueGifts()
-	s.advanceTimeline(row, t, 0)
+	overdue := b.replayTimeline(row, t, Classes[:]).account.sumOverduePromo()
+	b.advanceTimeline(row, t, 0)
 	return min(overdue, row.value.available.Promo)
 }
 

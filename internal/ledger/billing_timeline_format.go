@@ -22,7 +22,8 @@ func (s *state) transcodeTimelines(c *codec.Codec) {
 		s.timelines = map[[16]byte]*timeline{}
 	}
 	for index := range codec.List(c, "timelines", &keys, math.MaxInt32) {
-		if c.Array(keys[index][:]); c.Decoding() {
+		c.Array(keys[index][:])
+		if c.Decoding() {
 			s.timelines[keys[index]] = new(timeline)
 		}
 		s.timelines[keys[index]].transcode(c)
@@ -46,14 +47,14 @@ func (t *timeline) transcode(c *codec.Codec) {
 	transcodeNumbers(c, &t.base.debt, &t.base.overdueUntil, &t.margin)
 	c.Bool(&t.hasCharge)
 	c.Bool(&t.followsCharge)
-	for index := range codec.List(c, "gifts", &t.base.gifts, math.MaxInt32) {
-		gift := &t.base.gifts[index]
-		c.Uint32(&gift.lotNumber)
-		transcodeNumbers(c, &gift.expiresAt, &gift.remaining)
+	for index := range codec.List(c, "expiring promo", &t.base.expiringPromos, math.MaxInt32) {
+		promo := &t.base.expiringPromos[index]
+		c.Uint32(&promo.lotNumber)
+		transcodeNumbers(c, &promo.expiresAt, &promo.remaining)
 	}
-	for index := range codec.List(c, "arrears", &t.arrears, math.MaxInt32) {
-		c.Uint32(&t.arrears[index].lotNumber)
-		c.Varint(&t.arrears[index].amount)
+	for index := range codec.List(c, "pending charges", &t.pendingCharges, math.MaxInt32) {
+		c.Uint32(&t.pendingCharges[index].lotNumber)
+		c.Varint(&t.pendingCharges[index].amount)
 	}
 	for index := range codec.List(c, "steps", &t.steps, math.MaxInt32) {
 		t.steps[index].transcode(c)
@@ -72,7 +73,8 @@ func (s *timelineStep) transcode(c *codec.Codec) {
 	}
 	c.Bool(&s.isRecorded)
 	c.Bool(&s.precedesVersion4)
-	if c.Bool(&s.isDetached); s.isDetached {
+	c.Bool(&s.isDetached)
+	if s.isDetached {
 		c.Varint(&s.limit)
 	}
 	transcodeNumbers(c, &s.amount, &s.level, &s.found, &s.taken, &s.deposit.amount, &s.deposit.unusedLimit, &s.deposit.unusedMargin, &s.deposit.mayBeCorrected, &s.deposit.shortfall)
@@ -86,7 +88,8 @@ func (s *state) checkTimelineStructure() error {
 	count := 0
 	for index := range s.accounts.rowCount {
 		if row := s.accounts.readRow(index); row.value.flags&flagHasTimeline != 0 {
-			if count++; s.timelines[row.key] == nil || !s.timelines[row.key].isValid(s.lots.rowCount) {
+			count++
+			if s.timelines[row.key] == nil || !s.timelines[row.key].isValid(s.lots.rowCount) {
 				return fmt.Errorf("account %d has no valid timeline", index)
 			}
 		}
@@ -99,10 +102,10 @@ func (s *state) checkTimelineStructure() error {
 
 func (t *timeline) isValid(lotCount uint32) bool {
 	return len(t.steps) > 0 &&
-		!slices.ContainsFunc(t.base.gifts, func(gift gift) bool { return gift.lotNumber-1 >= lotCount }) &&
-		!slices.ContainsFunc(t.arrears, func(arrear arrear) bool { return arrear.lotNumber-1 >= lotCount }) &&
+		!slices.ContainsFunc(t.base.expiringPromos, func(promo expiringPromo) bool { return promo.lotNumber-1 >= lotCount }) &&
+		!slices.ContainsFunc(t.pendingCharges, func(charge pendingCharge) bool { return charge.lotNumber-1 >= lotCount }) &&
 		!slices.ContainsFunc(t.steps, func(step timelineStep) bool {
-			needsLot := step.isCorrection() || step.kind == stepGift || step.kind == stepChargeback
+			needsLot := step.isCorrection() || step.kind == stepExpiringPromo || step.kind == stepChargeback
 			return step.class > payword.Cash || step.lotNumber > lotCount || needsLot && step.lotNumber == 0
 		})
 }
@@ -117,25 +120,25 @@ func (t *timeline) matchesEscrow(account *account, funds *funds) bool {
 }
 
 // createTimelines runs at the upgrade, for each account whose debt or lots wait for escrow. The debt has the first claim on the refunds, as before.
-func (s *Shard) createTimelines() {
+func (b billing) createTimelines() {
 	stepKinds := map[lotCause]stepKind{causeAdjustment: stepAdjustment, causeLowering: stepAdjustment, causeExpiry: stepExpiry, causeChargeback: stepCharge}
-	for accountIndex := range s.accounts.rowCount {
-		if account := &s.accounts.readRow(accountIndex).value; account.escrow == 0 || account.flags&(flagInDebt|flagHasLots) == 0 {
+	for accountIndex := range b.accounts.rowCount {
+		if account := &b.accounts.readRow(accountIndex).value; account.escrow == 0 || account.flags&(flagInDebt|flagHasLots) == 0 {
 			continue
 		}
-		row, t := s.ensureTimeline(accountIndex)
+		row, t := b.ensureTimeline(accountIndex)
 		if debt := t.base.debt; debt > 0 {
 			t.base.debt = 0
-			s.appendStep(t, timelineStep{kind: stepCharge, class: payword.Cash, amount: debt, taken: debt})
+			b.appendStep(t, timelineStep{kind: stepCharge, class: payword.Cash, amount: debt, taken: debt})
 		}
 		for _, class := range Classes {
-			for number, lotRow := range s.listLots(s.editFunds(row), class) {
+			for number, lotRow := range b.listLots(b.editFunds(row), class) {
 				if lot := &lotRow.value; lot.isDue == 1 {
-					s.appendStep(t, timelineStep{kind: stepKinds[lot.cause], class: class, lotNumber: number, amount: lot.remaining, precedesVersion4: true})
+					b.appendStep(t, timelineStep{kind: stepKinds[lot.cause], class: class, lotNumber: number, amount: lot.remaining, precedesVersion4: true})
 				}
 			}
 		}
-		s.unlinkLots(&row.value, s.editFunds(row), func(lot *lot) bool { return lot.isDue == 1 })
-		s.advanceTimeline(row, t, 0)
+		b.unlinkLots(&row.value, b.editFunds(row), func(lot *lot) bool { return lot.isDue == 1 })
+		b.advanceTimeline(row, t, 0)
 	}
 }

@@ -7,9 +7,10 @@ import (
 	"github.com/novellastream/chunkpay/payword"
 )
 
-// collection brings an account as near to its timeline as is right whatever its open chains refund. It never has to give credit back.
+// collection takes what an account owes while chains are still open. Credit that was taken cannot be given back, so it
+// takes only what is owed whatever those chains refund.
 type collection struct {
-	*Shard
+	billing
 	row *accountRow
 	t   *timeline
 	// used and refunded are the replays in which all open chains are redeemed in full, or not at all.
@@ -29,15 +30,17 @@ type amountRange struct{ least, most int64 }
 var chargeableClasses = [...]payword.Class{payword.Cash, payword.Allowance}
 
 // collectSteps updates the account, its lots, t.reserved and t.hasCharge.
-func (s *Shard) collectSteps(row *accountRow, t *timeline, newLotNumber uint32) {
-	c := collection{Shard: s, row: row, t: t, newLotNumber: newLotNumber, refunded: s.replayTimeline(row, t, nil)}
-	if c.used = c.refunded; row.value.escrow > 0 {
-		c.used = s.replayTimeline(row, t, Classes[:])
+func (b billing) collectSteps(row *accountRow, t *timeline, newLotNumber uint32) {
+	c := collection{billing: b, row: row, t: t, newLotNumber: newLotNumber, refunded: b.replayTimeline(row, t, nil)}
+	c.used = c.refunded
+	if row.value.escrow > 0 {
+		c.used = b.replayTimeline(row, t, Classes[:])
 	}
 	c.computeRanges()
 	isFinal := true
 	for index := range t.steps {
-		if isFinal = isFinal && t.steps[index].escrow == (ClassAmounts{}); t.steps[index].isCorrection() {
+		isFinal = isFinal && t.steps[index].escrow == (ClassAmounts{})
+		if t.steps[index].isCorrection() {
 			c.collectCorrection(index, isFinal)
 		}
 	}
@@ -46,10 +49,13 @@ func (s *Shard) collectSteps(row *accountRow, t *timeline, newLotNumber uint32) 
 	}
 }
 
-// computeRanges sets c.ranges and t.margin. If the amounts of the chargebacks are fixed, more tokens never leave more deposits or
-// earnings, so the two replays bound each correction. Otherwise, the bounds widen by what those amounts can differ from the replays'.
+// computeRanges finds the least and the most that each step can take, and sets c.ranges and t.margin. If the amounts
+// of the chargebacks are fixed, more tokens never leave more deposits or earnings, so the two replays bound each
+// correction. A chargeback's amount can depend on the tokens, though, and the bounds then widen by as much as it can
+// differ from the replays.
 func (c *collection) computeRanges() {
-	c.ranges, c.t.margin = make([]amountRange, len(c.t.steps)), 0
+	c.ranges = make([]amountRange, len(c.t.steps))
+	c.t.margin = 0
 	var escrow, upperMargin int64
 	// canAbsorb is indexed by class, and set after a step whose effect a chargeback can change.
 	var canAbsorb [payword.Cash + 1]bool
@@ -60,7 +66,8 @@ func (c *collection) computeRanges() {
 		least, most := min(used.taken, refunded.taken), max(used.taken, refunded.taken)
 		switch fall := refunded.netBefore - used.netBefore; {
 		case step.isCorrection() && step.class != payword.Promo:
-			least, most = min(least, used.depositsBefore-c.t.margin), max(most, min(refunded.depositsBefore+upperMargin, step.amount))
+			least = min(least, used.depositsBefore-c.t.margin)
+			most = max(most, min(refunded.depositsBefore+upperMargin, step.amount))
 		case step.kind != stepChargeback || !canAbsorb[step.class] || used.isFinal && refunded.isFinal:
 		case followsChargeback:
 			// The tokens also decide which later deposit has paid for the earlier chargeback.
@@ -73,24 +80,28 @@ func (c *collection) computeRanges() {
 		least = max(0, least)
 		c.ranges[index], canAbsorb[step.class] = amountRange{least, most}, canAbsorb[step.class] || step.isCorrection() || step.isLevel()
 		if step.kind == stepChargeback {
-			c.t.margin, upperMargin, followsChargeback = c.t.margin+most-used.taken, upperMargin+refunded.taken-least, escrow > 0
+			c.t.margin = c.t.margin + most - used.taken
+			upperMargin = upperMargin + refunded.taken - least
+			followsChargeback = escrow > 0
 		}
 	}
 }
 
-// collectCorrection leaves nothing pending if the step at index isFinal, which it is without open chains before it.
+// collectCorrection takes the least that the correction at index can come to, and leaves the rest pending. isFinal
+// means that no open chain precedes it. No refund can then arrive for it, so the rest is shortfall.
 func (c *collection) collectCorrection(index int, isFinal bool) {
 	step := &c.t.steps[index]
 	lotRow, available := c.lots.editRow(&c.versions, step.lotNumber-1), c.row.value.available.Of(step.class)
 	step.amount = max(step.taken, c.ranges[index].most)
 	amount := max(0, min(c.ranges[index].least-step.taken, *available))
-	*available, step.taken = *available-amount, step.taken+amount
+	*available -= amount
+	step.taken += amount
 	pending := step.amount - step.taken
 	if isFinal {
 		pending = 0
 	}
 	if step.kind == stepExpiry {
-		// The used part of a gift is no shortfall.
+		// The used part of expiring promo is no shortfall.
 		lotRow.value.remaining = amount + pending
 	}
 	c.recordLotDebit(c.row, lotRow, amount, lotRow.value.remaining-amount-pending, step.lotNumber == c.newLotNumber)
@@ -121,9 +132,11 @@ func (c *collection) collectCharges() {
 			c.repayDebt(class, min(*account.available.Of(class)-*t.reserved.Of(class), c.readDebt(account)))
 		}
 	}
-	isOwed = isOwed || len(t.arrears) > 0 || slices.ContainsFunc(t.steps, func(step timelineStep) bool { return step.isCharge() })
-	if t.hasCharge = c.readDebt(account) > 0 || account.escrow > 0 && isOwed; !t.hasCharge {
-		t.followsCharge, t.reserved = false, ClassAmounts{}
+	isOwed = isOwed || len(t.pendingCharges) > 0 || slices.ContainsFunc(t.steps, func(step timelineStep) bool { return step.isCharge() })
+	t.hasCharge = c.readDebt(account) > 0 || account.escrow > 0 && isOwed
+	if !t.hasCharge {
+		t.followsCharge = false
+		t.reserved = ClassAmounts{}
 	}
 }
 
@@ -136,13 +149,15 @@ func (c *collection) repayDebt(class payword.Class, amount int64) int64 {
 	return max(0, amount)
 }
 
-// computeClaims returns what is pending of the corrections of class that follow a chargeback, for which refunds may
-// not suffice. uncertain is the credit that chargebacks take in best, but may not take in the end.
+// computeClaims returns the credit of class that a chargeback must not take yet, because it may turn out to belong
+// elsewhere. awaited is pending for the corrections that follow a chargeback, for which refunds may not suffice.
+// uncertain is what chargebacks take in the replay best, but may not take in the end.
 func (c *collection) computeClaims(class payword.Class, best *timelineReplay) (awaited, uncertain int64) {
 	followsCharge := c.t.followsCharge
 	for index := range c.t.steps {
 		if step := &c.t.steps[index]; step.isCharge() {
-			uncertain, followsCharge = uncertain+max(0, best.outcomes[index].taken-c.ranges[index].least), true
+			uncertain = uncertain + max(0, best.outcomes[index].taken-c.ranges[index].least)
+			followsCharge = true
 		} else if followsCharge && step.isCorrection() && step.class == class {
 			awaited += step.amount - step.taken
 		}
@@ -150,21 +165,22 @@ func (c *collection) computeClaims(class payword.Class, best *timelineReplay) (a
 	return awaited, max(0, uncertain-best.account.debt)
 }
 
-// collectArrears stops at the first arrear that it cannot take in full, because nothing is then left for later ones.
-func (c *collection) collectArrears() {
-	for ; len(c.t.arrears) > 0; c.t.arrears = c.t.arrears[1:] {
-		arrear := &c.t.arrears[0]
-		taken := c.collectChargeback(arrear.lotNumber, arrear.amount)
-		c.lots.editRow(&c.versions, arrear.lotNumber-1).value.remaining -= taken
-		if arrear.amount -= taken; arrear.amount > 0 {
+// collectPendingCharges stops at the first pending charge that it cannot take in full, because nothing is then left for later ones.
+func (c *collection) collectPendingCharges() {
+	for ; len(c.t.pendingCharges) > 0; c.t.pendingCharges = c.t.pendingCharges[1:] {
+		charge := &c.t.pendingCharges[0]
+		taken := c.collectChargeback(charge.lotNumber, charge.amount)
+		c.lots.editRow(&c.versions, charge.lotNumber-1).value.remaining -= taken
+		charge.amount -= taken
+		if charge.amount > 0 {
 			return
 		}
 	}
 }
 
-// collectChargebacks takes the arrears, and the least that each chargeback of the timeline can come to.
+// collectChargebacks takes the pending charges, and the least that each chargeback of the timeline can come to.
 func (c *collection) collectChargebacks() {
-	c.collectArrears()
+	c.collectPendingCharges()
 	pending, firstLotNumber := map[uint32]int64{}, uint32(math.MaxUint32)
 	for index := range c.t.steps {
 		if step := &c.t.steps[index]; step.isCharge() && step.lotNumber != 0 {
@@ -174,13 +190,13 @@ func (c *collection) collectChargebacks() {
 			firstLotNumber = min(firstLotNumber, step.lotNumber)
 		}
 	}
-	// The escrow that a correction has released to a chargeback can be an arrear while the rest is a step.
-	for _, arrear := range c.t.arrears {
-		if arrear.lotNumber < firstLotNumber {
+	// The escrow that a correction has released to a chargeback can be a pending charge while the rest is a step.
+	for _, charge := range c.t.pendingCharges {
+		if charge.lotNumber < firstLotNumber {
 			continue
 		}
-		if _, found := pending[arrear.lotNumber]; found {
-			pending[arrear.lotNumber] += arrear.amount
+		if _, found := pending[charge.lotNumber]; found {
+			pending[charge.lotNumber] += charge.amount
 		}
 	}
 	for lotNumber, amount := range pending {
@@ -188,9 +204,9 @@ func (c *collection) collectChargebacks() {
 	}
 }
 
-func (s *Shard) buildLotEvent(row *accountRow, lotNumber uint32, amount int64, note []byte) Event {
-	lotRow := s.lots.readRow(lotNumber - 1)
-	return Event{Account: row.key, Class: lotRow.value.class, Amount: amount, Reference: lotRow.key, Operator: s.operators[lotRow.value.operatorIndex], Note: note}
+func (b billing) buildLotEvent(row *accountRow, lotNumber uint32, amount int64, note []byte) Event {
+	lotRow := b.lots.readRow(lotNumber - 1)
+	return Event{Account: row.key, Class: lotRow.value.class, Amount: amount, Reference: lotRow.key, Operator: b.operators[lotRow.value.operatorIndex], Note: note}
 }
 
 // selectNote returns the note for an event of the lot with lotNumber.
@@ -202,12 +218,12 @@ func (c *collection) selectNote(lotNumber uint32) []byte {
 }
 
 // recordShortfall reports amount as what the chargeback with lotNumber may have missed. A negative amount withdraws a report.
-func (s *Shard) recordShortfall(row *accountRow, lotNumber uint32, amount int64, note []byte) {
-	s.lots.editRow(&s.versions, lotNumber-1).value.shortfall += amount
-	s.totals.Shortfall += amount
-	event := s.buildLotEvent(row, lotNumber, amount, note)
+func (b billing) recordShortfall(row *accountRow, lotNumber uint32, amount int64, note []byte) {
+	b.lots.editRow(&b.versions, lotNumber-1).value.shortfall += amount
+	b.totals.Shortfall += amount
+	event := b.buildLotEvent(row, lotNumber, amount, note)
 	event.Kind = EventShortfall
-	s.emitAccountEvent(event)
+	b.emitAccountEvent(event)
 }
 
 // collectChargeback takes up to amount for the lot with lotNumber, from the surplus and as certain debt. It returns what it took.
@@ -215,7 +231,8 @@ func (c *collection) collectChargeback(lotNumber uint32, amount int64) (taken in
 	lot := &c.lots.editRow(&c.versions, lotNumber-1).value
 	for _, class := range [...]payword.Class{lot.class, payword.Cash, payword.Allowance} {
 		if part := min(amount-taken, *c.surplus.Of(class)); part > 0 {
-			*c.surplus.Of(class), taken = *c.surplus.Of(class)-part, taken+part
+			*c.surplus.Of(class) -= part
+			taken += part
 			*c.row.value.available.Of(class) -= part
 			c.recordChargedBack(class, c.buildLotEvent(c.row, lotNumber, part, c.selectNote(lotNumber)))
 		}

@@ -9,8 +9,8 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// depositRecord makes an op.Referenced take effect once. It is keyed by its
-// Reference, and never deleted.
+// Billing repeats a request whose outcome it does not know, at any later time. A depositRecord makes an op.Referenced
+// take effect once. It is keyed by its Reference, and never deleted.
 type depositRecord struct {
 	// credited is less than requested for an allowance that was not used up.
 	requested, credited int64
@@ -35,23 +35,23 @@ const (
 type referenceClaim uint32
 
 func init() {
-	registerHandler((*Shard).claimReference)
-	registerHandler((*Shard).checkUnusedReference)
-	registerHandler((*Shard).depositCredit)
+	registerBillingHandler(billing.claimReference)
+	registerBillingHandler(billing.checkUnusedReference)
+	registerBillingHandler(billing.depositCredit)
 }
 
 func newReferenceClaim(account payword.AccountID) referenceClaim {
 	return referenceClaim(binary.LittleEndian.Uint32(account[4:]))
 }
 
-func (s *Shard) claimReference(request *op.ClaimReference, result *Result) protocol.Code {
+func (b billing) claimReference(request *op.ClaimReference, result *Result) protocol.Code {
 	claim := newReferenceClaim(request.Account)
-	stored, found, code := s.claims.findRow(s, op.ReferenceKey{Table: op.TableClaims, Reference: request.Reference})
+	stored, found, code := b.claims.findRow(b.Shard, op.ReferenceKey{Table: op.TableClaims, Reference: request.Reference})
 	switch {
 	case code != protocol.CodeOK:
 		return code
 	case !found:
-		s.claims.setRow(&s.versions, request.Reference, claim)
+		b.claims.setRow(&b.versions, request.Reference, claim)
 	case stored != claim:
 		return protocol.CodeConflict
 	}
@@ -59,9 +59,9 @@ func (s *Shard) claimReference(request *op.ClaimReference, result *Result) proto
 	return protocol.CodeOK
 }
 
-func (s *Shard) checkUnusedReference(check *op.CheckUnusedReference, _ *Result) protocol.Code {
-	record, found, code := s.deposits.findRow(s, op.ReferenceKey{Table: op.TableDeposits, Reference: check.Reference})
-	if found && s.accounts.readRow(record.accountIndex).key == check.Account {
+func (b billing) checkUnusedReference(check *op.CheckUnusedReference, _ *Result) protocol.Code {
+	record, found, code := b.deposits.findRow(b.Shard, op.ReferenceKey{Table: op.TableDeposits, Reference: check.Reference})
+	if found && b.accounts.readRow(record.accountIndex).key == check.Account {
 		return protocol.CodeConflict
 	}
 	return code
@@ -70,20 +70,20 @@ func (s *Shard) checkUnusedReference(check *op.CheckUnusedReference, _ *Result) 
 // checkRepeat reports whether the reference of operation has been used. If so, it
 // compares the record with expected, and returns the code of the repeat. It also
 // returns true, with protocol.CodeUnavailable, if it cannot tell.
-func (s *Shard) checkRepeat(operation op.Referenced, expected *depositRecord, result *Result) (code protocol.Code, isRepeat bool) {
+func (b billing) checkRepeat(operation op.Referenced, expected *depositRecord, result *Result) (code protocol.Code, isRepeat bool) {
 	if _, isDeposit := operation.(*op.Deposit); !isDeposit {
 		expected.kind = operation.Definition().Kind
 	}
-	record, found, code := s.deposits.findRow(s, op.ReferenceKey{Table: op.TableDeposits, Reference: operation.GetReference()})
+	record, found, code := b.deposits.findRow(b.Shard, op.ReferenceKey{Table: op.TableDeposits, Reference: operation.GetReference()})
 	if !found {
 		return code, code != protocol.CodeOK
 	}
-	row := s.accounts.readRow(record.accountIndex)
+	row := b.accounts.readRow(record.accountIndex)
 	if row.key != *operation.RoutingKey() || record.kind != expected.kind || record.requested != expected.requested ||
 		record.class != expected.class || record.flags&flagDisputable != expected.flags {
 		return protocol.CodeConflict, true
 	}
-	result.Duplicate, result.Amount, result.Balance = !s.isWriteRecorded(), record.credited, s.readBalance(&row.value)
+	result.Duplicate, result.Amount, result.Balance = !b.isWriteRecorded(), record.credited, b.readBalance(&row.value)
 	return protocol.CodeOK, true
 }
 
@@ -107,17 +107,18 @@ func (s *Shard) IsKnownRepeat(request *op.Request) bool {
 }
 
 // storeRecord stores the record that checkRepeat did not find.
-func (s *Shard) storeRecord(operation op.Referenced, accountIndex uint32, record depositRecord) {
+func (b billing) storeRecord(operation op.Referenced, accountIndex uint32, record depositRecord) {
 	record.accountIndex = accountIndex
-	s.deposits.setRow(&s.versions, operation.GetReference(), record)
-	s.recordWrite()
+	b.deposits.setRow(&b.versions, operation.GetReference(), record)
+	b.recordWrite()
 }
 
 // maxOrdinaryAmount is far above any subscription or payment, and far below one in the wrong unit.
 const maxOrdinaryAmount = 10_000_000_000
 
-// exceedsCounter reports whether amount would raise a cumulative counter with value beyond the shard's part of
-// half the range. From op.Version4, ordinary amounts may use the other half, since no correction lowers a counter.
+// No correction lowers a cumulative counter, so one amount in the wrong unit could fill it and block all later
+// deposits. exceedsCounter therefore holds large amounts to the shard's part of half the range, and from op.Version4
+// lets ordinary amounts use the other half. It reports whether amount is too large for a counter with value.
 func (s *state) exceedsCounter(value, amount int64) bool {
 	limit := math.MaxInt64 / 2 / int64(s.shardCount)
 	if s.version >= op.Version4 && amount <= maxOrdinaryAmount {
@@ -135,7 +136,7 @@ func (s *state) wouldOverflow(amount int64) bool {
 	return amount > MaxAmount || s.exceedsCounter(added, amount) || amount > math.MaxInt64/2/int64(s.shardCount)-max(0, added-takenBack)
 }
 
-func (s *Shard) depositCredit(deposit *op.Deposit, result *Result) protocol.Code {
+func (b billing) depositCredit(deposit *op.Deposit, result *Result) protocol.Code {
 	if deposit.Amount <= 0 || !deposit.Class.Valid() || deposit.Disputable && deposit.Class == payword.Promo {
 		return protocol.CodeInvalidArgument
 	}
@@ -143,58 +144,61 @@ func (s *Shard) depositCredit(deposit *op.Deposit, result *Result) protocol.Code
 	if deposit.Disputable {
 		record.flags = flagDisputable
 	}
-	if code, isRepeat := s.checkRepeat(deposit, &record, result); isRepeat {
+	if code, isRepeat := b.checkRepeat(deposit, &record, result); isRepeat {
 		return code
 	}
-	if s.wouldOverflow(deposit.Amount) {
+	if b.wouldOverflow(deposit.Amount) {
 		return protocol.CodeOverflow
 	}
-	accountIndex, row := s.ensureAccount(&deposit.Account)
-	allowance, followsDisputable := int64(0), s.hasDisputableDeposit(&row.value)
+	accountIndex, row := b.ensureAccount(&deposit.Account)
+	allowance, followsDisputable := int64(0), b.hasDisputableDeposit(&row.value)
 	if deposit.Class == payword.Allowance {
 		// Escrow counts, or an allowance could be carried over inside open chains.
-		allowance = s.computeRetainedAllowance(row)
-		if s.version == op.Version3 {
+		allowance = b.computeRetainedAllowance(row)
+		if b.version == op.Version3 {
 			// The refunds of a debtor repay its debt.
-			allowance = max(0, allowance-s.readDebt(&row.value))
+			allowance = max(0, allowance-b.readDebt(&row.value))
 		}
 		record.credited = max(0, deposit.Amount-allowance)
 	}
 	if deposit.Disputable {
-		if !s.reserveDisputable(s.ensureExtension(&row.value), record.credited) {
+		if !b.reserveDisputable(b.ensureExtension(&row.value), record.credited) {
 			return protocol.CodeDisputeLimit
 		}
-		record.correctionCount = uint8(s.readCorrectionList(row).count)
+		record.correctionCount = uint8(b.readCorrectionList(row).count)
 	}
-	if deposit.Disputable && s.version >= op.Version4 {
+	if deposit.Disputable && b.version >= op.Version4 {
 		record.flags |= flagInBillingHistory
 	}
 	step := timelineStep{kind: stepDeposit, class: deposit.Class, amount: record.credited, fingerprint: computeFingerprint(deposit.Reference)}
 	if deposit.Class == payword.Allowance {
-		if step.kind, step.level, step.found = stepTopUp, deposit.Amount, allowance; followsDisputable && s.version == op.Version3 {
-			s.recordTopUp(row, deposit.Reference, deposit.Amount, allowance)
+		step.kind = stepTopUp
+		step.level = deposit.Amount
+		step.found = allowance
+		if followsDisputable && b.version == op.Version3 {
+			chargebacks{b}.recordTopUp(row, deposit.Reference, deposit.Amount, allowance)
 		}
 	}
-	s.storeRecord(deposit, accountIndex, record)
-	*s.totals.Deposited.Of(deposit.Class) += record.credited
+	b.storeRecord(deposit, accountIndex, record)
+	*b.totals.Deposited.Of(deposit.Class) += record.credited
 	event := Event{Kind: EventDeposited, Class: deposit.Class, Amount: record.credited}
 	if deposit.Class == payword.Allowance {
 		event.Level = deposit.Amount
 	}
-	s.emitBilling(event, deposit)
-	s.addDeposit(accountIndex, step)
-	result.Amount, result.Balance = record.credited, s.readBalance(&row.value)
+	b.emitBilling(event, deposit)
+	b.addDeposit(accountIndex, step)
+	result.Amount, result.Balance = record.credited, b.readBalance(&row.value)
 	return protocol.CodeOK
 }
 
 // computeRetainedAllowance returns the allowance with its escrow, less what lots are about to take.
-func (s *Shard) computeRetainedAllowance(row *accountRow) int64 {
+func (b billing) computeRetainedAllowance(row *accountRow) int64 {
 	if row.value.flags&flagHasTimeline != 0 {
-		return s.replayTimeline(row, s.timelines[row.key], nil).account.deposits.Allowance
+		return b.replayTimeline(row, b.timelines[row.key], nil).account.deposits.Allowance
 	}
 	allowance := row.value.available.Allowance + row.value.allowanceEscrow
 	if row.value.flags&flagHasLots != 0 {
-		allowance -= s.sumDueLots(s.editFunds(row), payword.Allowance)
+		allowance -= b.sumDueLots(b.editFunds(row), payword.Allowance)
 	}
 	return allowance
 }
@@ -204,16 +208,17 @@ func (s *state) hasDisputableDeposit(account *account) bool {
 }
 
 // reserveDisputable counts amount towards the dispute limit, and reports whether it fits.
-func (s *Shard) reserveDisputable(extension *accountExtension, amount int64) bool {
-	window := s.policy.DisputeWindow.Milliseconds()
-	switch age := s.entry.wallMillis - extension.disputeWindowStart; {
+func (b billing) reserveDisputable(extension *accountExtension, amount int64) bool {
+	window := b.policy.DisputeWindow.Milliseconds()
+	switch age := b.entry.wallMillis - extension.disputeWindowStart; {
 	case age >= 2*window:
-		extension.disputable, extension.disputeWindowStart = [2]int64{}, s.entry.wallMillis
+		extension.disputable = [2]int64{}
+		extension.disputeWindowStart = b.entry.wallMillis
 	case age >= window:
 		extension.disputable = [2]int64{0, extension.disputable[0]}
 		extension.disputeWindowStart += window
 	}
-	if amount > s.policy.DisputeLimit-extension.disputable[0]-extension.disputable[1] {
+	if amount > b.policy.DisputeLimit-extension.disputable[0]-extension.disputable[1] {
 		return false
 	}
 	extension.disputable[0] += amount

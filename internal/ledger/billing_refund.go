@@ -35,7 +35,8 @@ func (h *loadedHistory) locateRefundedUse(recordCount int, amount int64) int {
 	uses = append(uses, refundableUse{amount: h.use})
 	index := max(0, len(h.records)-recordCount)
 	for ; index > 0; index-- {
-		if amount -= uses[index].amount; amount <= 0 {
+		amount -= uses[index].amount
+		if amount <= 0 {
 			break
 		}
 	}
