@@ -15,6 +15,8 @@ type FindSeedRange struct {
 	// OnlineSeconds is how long the device expects to stay online.
 	OnlineSeconds uint16
 	MaxChunkCount uint16
+	// Reachability is in the extension.
+	Reachability Reachability
 }
 
 // Type implements Message.

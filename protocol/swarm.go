@@ -151,9 +151,10 @@ type Announce struct {
 	ChunksPerMinute uint16
 	// HeldBehind and HeldAhead count the contiguous cached chunks on each side of Position.
 	HeldBehind, HeldAhead uint32
-	// SpareKbps is the unused upload capacity. With 0, the tracker does not list the viewer.
+	// SpareKbps is the unused upload capacity. With 0 here and in ReclaimableKbps, the tracker does not list the viewer.
 	SpareKbps uint32
-	// Network is an opaque label of the viewer's network, or 0.
+	// Network is an opaque label, or 0. Viewers with the same label are preferred as if the gateway
+	// had found them in one network.
 	Network uint32
 	// Transports is a bit set that package peer defines; peers must share a bit.
 	Transports uint8
@@ -164,6 +165,11 @@ type Announce struct {
 	Premium bool
 	// Entitlement is encoded only if Premium is set, and must then be valid.
 	Entitlement payword.Entitlement
+
+	// Reachability and ReclaimableKbps are in the extension. The latter is the upload that now goes to
+	// other networks, and that a preferred downloader would get in addition to SpareKbps.
+	Reachability    Reachability
+	ReclaimableKbps uint16
 }
 
 // Type implements Message.
@@ -211,6 +217,10 @@ type Candidate struct {
 	// just ahead of it. Other candidates only fill a reply that would be short.
 	HoldsNext bool
 	Standing  Standing
+	// Reachability and Proximity are in the extension of the reply. The NAT is NATOpen only if
+	// viewers behind a symmetric NAT have confirmed that.
+	Reachability Reachability
+	Proximity    Proximity
 }
 
 // Peers answers FindPeers, best candidate first.

@@ -54,6 +54,8 @@ type Ticket struct {
 	Premium bool
 	// ExpiresAt is in Unix seconds, by the gateways' clock.
 	ExpiresAt int64
+	// Locality is zero for a connection that has not sent AcceptExtensions.
+	Locality  TicketLocality
 	proof     ticketProof
 	Signature payword.Signature
 }
@@ -63,8 +65,11 @@ func (t *Ticket) Transcode(c *codec.Codec) {
 	c.Array(t.Account[:])
 	c.Array(t.Key[:])
 	c.Array(t.Title[:])
-	t.transcodeFlags(c)
+	hasLocality := t.transcodeFlags(c)
 	c.Int64(&t.ExpiresAt)
+	if hasLocality {
+		t.Locality.transcode(c)
+	}
 	for level := range t.proof.depth {
 		c.Array(t.proof.siblings[level][:])
 	}

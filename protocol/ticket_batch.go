@@ -26,19 +26,30 @@ type ticketProof struct {
 	siblings         [maxTicketDepth][sha256.Size]byte
 }
 
-// transcodeFlags encodes Premium in bit 0, the depth in bits 1 and 2, and the leaf index above.
-func (t *Ticket) transcodeFlags(c *codec.Codec) {
+// hasLocalityFlag marks a ticket that encodes its Locality.
+const hasLocalityFlag = 1 << 7
+
+// transcodeFlags encodes Premium in bit 0, the depth in bits 1 and 2, the leaf index above, and hasLocalityFlag.
+func (t *Ticket) transcodeFlags(c *codec.Codec) (hasLocality bool) {
 	flags := t.proof.leafIndex<<3 | t.proof.depth<<1
 	if t.Premium {
 		flags |= 1
 	}
-	if c.Uint8(&flags); !c.Decoding() {
-		return
+	if t.Locality != (TicketLocality{}) {
+		flags |= hasLocalityFlag
 	}
+	c.Uint8(&flags)
+	hasLocality = flags&hasLocalityFlag != 0
+	if !c.Decoding() {
+		return hasLocality
+	}
+	flags &^= hasLocalityFlag
+	t.Locality = TicketLocality{}
 	t.Premium, t.proof = flags&1 != 0, ticketProof{depth: flags >> 1 & 3, leafIndex: flags >> 3}
 	if t.proof.leafIndex>>t.proof.depth != 0 {
 		c.Fail(fmt.Errorf("%w: ticket has leaf index %d at depth %d", codec.ErrInvalid, t.proof.leafIndex, t.proof.depth))
 	}
+	return hasLocality
 }
 
 // encodeLeaf returns the ticket without its proof and signature.

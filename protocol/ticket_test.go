@@ -15,7 +15,12 @@ var privateKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 
 func buildTickets(count int) (tickets []*Ticket) {
 	for index := range count {
-		tickets = append(tickets, &Ticket{Key: PeerKey{byte(index)}, Title: DigestTitle("finale"), Premium: index%3 == 0, ExpiresAt: 1000})
+		ticket := &Ticket{Key: PeerKey{byte(index)}, Title: DigestTitle("finale"), Premium: index%3 == 0, ExpiresAt: 1000}
+		if index%2 == 1 {
+			ticket.Locality.Locality = Locality{PolicyRequire, LocalityLabels{1, 2, 3}}
+			ticket.Locality.NextLabels.Network = uint32(index / 4)
+		}
+		tickets = append(tickets, ticket)
 	}
 	return tickets
 }

@@ -20,7 +20,11 @@ func (p *Pipeline) OfferTracker() {
 func (c *connection) openTracker() {
 	if c.requestsTracker && c.pipeline.offersTracker.Load() && c.trackerSession.Load() == nil {
 		c.trackerSession.Store(c.pipeline.Tracker.Connect(trackerConnection{c}))
-		c.send(wire.AppendPacket(nil, wire.PacketTrackerReady, binary.LittleEndian.AppendUint16(nil, c.pipeline.BrokerID)))
+		payload := binary.LittleEndian.AppendUint16(nil, c.pipeline.BrokerID)
+		if c.acceptsExtensions {
+			payload = append(payload, wire.TrackerAcceptsExtensions)
+		}
+		c.send(wire.AppendPacket(nil, wire.PacketTrackerReady, payload))
 	}
 }
 

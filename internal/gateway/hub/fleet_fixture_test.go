@@ -32,10 +32,13 @@ type fakeChannel struct {
 	// items is guarded by the hub's mutex.
 	items             []byte
 	paused, congested bool
+	// isReleased makes the channel that of a broker of release 0.5.0.
+	isReleased bool
 }
 
 func (c *fakeChannel) BrokerID() uint16          { return c.brokerID }
 func (c *fakeChannel) Send(items []byte, _ bool) { c.items = append(c.items, items...) }
+func (c *fakeChannel) AcceptsExtensions() bool   { return !c.isReleased }
 func (c *fakeChannel) IsCongested() bool         { return c.congested }
 func (c *fakeChannel) Flush()                    {}
 func (c *fakeChannel) Close()                    { c.gateway.t.Error("the tracker closed a connection") }

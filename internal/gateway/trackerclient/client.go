@@ -87,8 +87,12 @@ func (c *Client) SendRelay(tracker *Link, receiver protocol.PeerID, relay *wire.
 	tracker.Send(c.scratch, false)
 }
 
-// SendMessage passes a message of peer to tracker.
+// SendMessage passes a message of peer to tracker, without an extension that tracker would refuse.
 func (c *Client) SendMessage(tracker *Link, peer protocol.PeerID, message protocol.RawMessage, isUrgent bool) {
-	c.scratch = append(wire.BeginItem(c.scratch[:0], peer), message...)
+	item := wire.BeginItem(c.scratch[:0], peer)
+	c.scratch = append(item, message...)
+	if !tracker.AcceptsExtensions() {
+		c.scratch = protocol.RemoveExtension(c.scratch, len(item))
+	}
 	tracker.Send(c.scratch, isUrgent)
 }

@@ -16,7 +16,9 @@ type fakeTracker struct {
 	lastType protocol.Type
 }
 
-func (f *fakeTracker) BrokerID() uint16  { return f.brokerID }
+func (f *fakeTracker) BrokerID() uint16        { return f.brokerID }
+func (f *fakeTracker) AcceptsExtensions() bool { return true }
+
 func (f *fakeTracker) IsCongested() bool { return false }
 
 func (f *fakeTracker) Send(item []byte, _ bool) {

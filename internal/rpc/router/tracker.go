@@ -26,6 +26,8 @@ const (
 type Tracker interface {
 	// BrokerID returns the same value for a broker in every process.
 	BrokerID() uint16
+	// AcceptsExtensions reports whether an item may have an extension.
+	AcceptsExtensions() bool
 	// Send copies complete items, which are lost if the tracker becomes unavailable. They
 	// leave with the next batches or, if urgent, at the next Flush. It never blocks.
 	Send(items []byte, urgent bool)
@@ -45,8 +47,9 @@ type TrackerHandler interface {
 
 // trackerChannel is the Tracker of one connection of a link.
 type trackerChannel struct {
-	link     *link
-	brokerID uint16
+	link              *link
+	brokerID          uint16
+	acceptsExtensions bool
 
 	// eventMutex orders the calls of the handler. It is locked before Router.mutex.
 	eventMutex sync.Mutex
@@ -73,6 +76,7 @@ func (l *link) handleTrackerPacket(c *trackerChannel, kind wire.PacketKind, payl
 		return c, handler.ReceiveItems(c, payload)
 	case kind == wire.PacketTrackerReady && c == nil && handler != nil && len(payload) >= 2:
 		c = &trackerChannel{link: l, brokerID: binary.LittleEndian.Uint16(payload)}
+		c.acceptsExtensions = len(payload) > 2 && payload[2]&wire.TrackerAcceptsExtensions != 0
 		l.router.mutex.Lock()
 		l.tracker = c
 		l.router.mutex.Unlock()
@@ -114,6 +118,8 @@ func (c *trackerChannel) close() {
 }
 
 func (c *trackerChannel) BrokerID() uint16 { return c.brokerID }
+
+func (c *trackerChannel) AcceptsExtensions() bool { return c.acceptsExtensions }
 
 func (c *trackerChannel) Send(items []byte, urgent bool) {
 	r := c.link.router

@@ -46,7 +46,8 @@ const (
 	// code is CodeOK, one message for each request, in order. Any other code
 	// applies to every request of the batch.
 	PacketReplies
-	// PacketTrackerReady answers HelloRequestsTracker with the broker's ID, in 2 bytes.
+	// PacketTrackerReady answers HelloRequestsTracker with the broker's ID, in 2 bytes. After
+	// HelloAcceptsExtensions, a byte of flags follows, such as TrackerAcceptsExtensions.
 	PacketTrackerReady
 	// PacketTracker holds items for or from the broker's tracker; see tracker.go.
 	PacketTracker
@@ -70,6 +71,10 @@ const HelloRequestsTracker = 1
 // HelloAcceptsExtensions is the flag with which a router permits replies that have an extension. A router of
 // release 0.5.0 lacks it, and sets bit 2 for another purpose.
 const HelloAcceptsExtensions = 1 << 3
+
+// TrackerAcceptsExtensions is the flag with which a tracker permits items that have an extension.
+// A tracker of release 0.5.0 sends no flags.
+const TrackerAcceptsExtensions = 1
 
 // Routers of release 0.5.0 set the hello flag 1 << 2, which brokers ignore. It must stay unused.
 

@@ -105,6 +105,8 @@ type Member struct {
 	AgeMillis uint32
 	// OriginKiB is what the viewer has reported from the origin since the last Member.
 	OriginKiB uint32
+	// Locality is in the extension. Its labels are the same for all titles, and never reach a viewer.
+	Locality protocol.Locality
 }
 
 // Type implements protocol.Message.
@@ -120,10 +122,21 @@ func (m *Member) Transcode(c *codec.Codec) {
 	c.Fields(24).Array16((*[16]byte)(&m.Account)).Uint32(&m.AgeMillis).Uint32(&m.OriginKiB).End()
 }
 
+// TranscodeExtension implements protocol.ExtendedMessage.
+func (m *Member) TranscodeExtension(c *codec.Codec) {
+	if c.HasSuffix(true) {
+		m.Locality.Transcode(c)
+		m.Announce.Reachability.Transcode(c)
+		c.Uint16(&m.Announce.ReclaimableKbps)
+	}
+}
+
 // SeedOffer is the protocol.FindSeedRange of the item's viewer, which need not be a member.
 type SeedOffer struct {
 	protocol.FindSeedRange
 	Account payword.AccountID
+	// Locality is as in Member.
+	Locality protocol.Locality
 }
 
 // Type implements protocol.Message.
@@ -133,6 +146,14 @@ func (*SeedOffer) Type() protocol.Type { return TypeSeedOffer }
 func (m *SeedOffer) Transcode(c *codec.Codec) {
 	m.FindSeedRange.Transcode(c)
 	c.Array(m.Account[:])
+}
+
+// TranscodeExtension implements protocol.ExtendedMessage.
+func (m *SeedOffer) TranscodeExtension(c *codec.Codec) {
+	if c.HasSuffix(true) {
+		m.Locality.Transcode(c)
+		m.Reachability.Transcode(c)
+	}
 }
 
 // Relay carries a signal to the item's viewer. Any tracker passes it on.

@@ -25,6 +25,8 @@ type Offer struct {
 	SentAt int64
 	// Standby asks for no upload slot until the pair's first Interest.
 	Standby bool
+	// Reachability is the downloader's.
+	Reachability protocol.Reachability
 	// Transport is the peer.TransportKind that reads Payload.
 	Transport uint8
 	Payload   []byte
@@ -41,6 +43,7 @@ func (o *Offer) Transcode(c *codec.Codec) {
 	o.Ticket.Transcode(c)
 	c.Int64(&o.SentAt)
 	c.Bool(&o.Standby)
+	o.Reachability.Transcode(c)
 	c.Uint8(&o.Transport)
 	c.Bytes("transport payload", &o.Payload, protocol.MaxSignalSize)
 }
