@@ -11,6 +11,9 @@ import (
 // that holds the video of a play time usually holds its audio too, so a read that
 // is not yet due asks the video's sources in turn, and then the origin.
 
+// audioAnswerTime is the least time that a source gets for audio which nobody has read yet.
+const audioAnswerTime = 3 * time.Second
+
 // requestAudioLocked asks a source for id if it is alternate audio, and reports
 // whether a blocked read of id has a reason to wait.
 func (s *scheduler) requestAudioLocked(id manifest.ChunkID, now time.Time) bool {
@@ -47,24 +50,28 @@ func (s *source) mayHoldAudio(id manifest.ChunkID) bool {
 	return s.state == pairActive && s.notHeldIndex != s.encodeIndex(id)
 }
 
-// prefetchAudio follows the read of a chunk. Without a playhead, a player that reads alternate audio with
-// its video makes every such read due. So each asks a source for one later chunk, the first missing one
-// that leaves it Policy.UrgentWindow to answer. A source that lacks the track thus refuses once for each read.
+// prefetchAudio follows the read of a chunk. A player without a playhead, or with a buffer below the floor, makes
+// every read of alternate audio urgent. So each such read asks a source for one later chunk, the first missing one
+// that leaves it audioAnswerTime to answer. A source that lacks the track thus refuses once for each read.
 func (p *Peer) prefetchAudio(read *manifest.Chunk) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now, cursor := time.Now(), p.title.PeekChunk(p.window.cursor)
-	if p.closed || !p.window.started || cursor == nil || p.window.hasPlayhead(now) || !p.isSharedAudio(read.ID.Track) {
+	if p.closed || !p.window.started || cursor == nil || !p.isSharedAudio(read.ID.Track) {
+		return
+	}
+	playhead := p.window.estimatePlayhead(cursor.Start, now)
+	if slack, _ := p.scheduler.computeSlack(read, playhead); slack >= 0 && p.window.hasPlayhead(now) {
 		return
 	}
 	for id := read.ID; ; {
 		id.Index++
 		chunk := p.title.PeekChunk(id)
-		if chunk == nil || chunk.Start >= min(read.Start, cursor.Start)+p.getReadAheadLocked() {
+		if chunk == nil || chunk.Start >= min(read.Start, cursor.Start)+p.getMinReadAhead() {
 			return
 		}
-		slack, _ := p.scheduler.computeSlack(chunk, cursor.Start)
-		if slack < p.policy.UrgentWindow || p.cache.contains(id) || p.origin.fetches[id] != nil || p.downloader.isRequestedLocked(id) {
+		slack, _ := p.scheduler.computeSlack(chunk, playhead)
+		if slack < audioAnswerTime || p.cache.contains(id) || p.origin.fetches[id] != nil || p.downloader.isRequestedLocked(id) {
 			continue
 		}
 		mayHold := func(candidate *source) bool { return candidate.mayHoldAudio(id) }
@@ -75,14 +82,14 @@ func (p *Peer) prefetchAudio(read *manifest.Chunk) {
 	}
 }
 
-// isPrefetchedAudioLocked reports whether the cached chunk id is unread alternate audio within the read-ahead of
+// isPrefetchedAudioLocked reports whether the cached chunk id is unread alternate audio within the least read-ahead of
 // the cursor. That includes audio before the cursor, because a player may read its audio later than its video.
 func (c *chunkCache) isPrefetchedAudioLocked(id manifest.ChunkID) bool {
 	if !c.env.window.started || !c.find(id).unread || !c.env.isSharedAudio(id.Track) {
 		return false
 	}
 	cursor, chunk := c.env.title.PeekChunk(c.env.window.cursor), c.env.title.PeekChunk(id)
-	return cursor != nil && chunk != nil && (chunk.Start-cursor.Start).Abs() < c.env.getReadAheadLocked()
+	return cursor != nil && chunk != nil && (chunk.Start-cursor.Start).Abs() < c.env.getMinReadAhead()
 }
 
 // requestBeyondPipelineLocked asks a source that satisfies holds for chunk, although its requests for

@@ -51,6 +51,7 @@ func (s *swarm) startViewerOf(title *manifest.Title, name string, config Config)
 	if config.Transports == nil {
 		config.Transports = []Transport{pipeTransport{swarm: s}}
 	}
+	shortenBuffer(&config)
 	started := testutil.Must(New(config))
 	s.t.Cleanup(started.Abort)
 	return &viewer{started, s, name}

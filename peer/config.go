@@ -55,8 +55,11 @@ type Observer struct {
 // The values of zero fields of Settings.
 const (
 	DefaultCacheSize = 256 << 20
-	DefaultReadAhead = 13 * time.Second
+	DefaultReadAhead = 55 * time.Second
 )
+
+// DefaultUrgentWindow is the buffer floor. The npm package needs it before this code has loaded, and so repeats it.
+const DefaultUrgentWindow = 15 * time.Second
 
 // Settings are the viewer's choices, which may change during playback. The zero
 // value downloads from peers and does not upload.
@@ -64,7 +67,8 @@ type Settings struct {
 	// UploadBitsPerSecond caps the rate of uploaded chunk bytes. Below it, the Peer
 	// uses what the link has to spare. With 0, the Peer does not upload.
 	UploadBitsPerSecond int64
-	// CacheSize is in bytes. The read-ahead is kept even if it is larger.
+	// CacheSize is in bytes. The read-ahead takes at most half of it, but may always reach
+	// 10 s beyond Policy.UrgentWindow.
 	CacheSize int64
 	// ReadAhead is the play time ahead of the playhead within which chunks are
 	// bought from peers. A seek or an exit wastes it.
@@ -85,8 +89,8 @@ func (s Settings) validate() error {
 // Policy tunes the scheduler. A zero field takes its default.
 // journal/decisions/swarm-scheduling.md records their effects.
 type Policy struct {
-	// UrgentWindow is the play time ahead of the playhead within which chunks come
-	// from the origin. The default is 3 s.
+	// UrgentWindow is the buffer floor: the play time ahead of the playhead within which
+	// chunks come from the origin at once. The default is DefaultUrgentWindow.
 	UrgentWindow time.Duration
 	// MinSources is the number of uploaders that the Peer keeps, and MaxSources
 	// the number that it may reach while its buffer is low. The defaults are 3 and 8.
@@ -103,7 +107,7 @@ type Policy struct {
 
 // resolve returns the policy with defaults applied.
 func (p Policy) resolve() (Policy, error) {
-	p.UrgentWindow = cmp.Or(p.UrgentWindow, 3*time.Second)
+	p.UrgentWindow = cmp.Or(p.UrgentWindow, DefaultUrgentWindow)
 	p.MaxSources = cmp.Or(p.MaxSources, max(8, p.MinSources))
 	p.MinSources = cmp.Or(p.MinSources, min(3, p.MaxSources))
 	p.PipelineDepth = cmp.Or(p.PipelineDepth, 4)

@@ -32,6 +32,8 @@ type downloader struct {
 	// bufferGrowthStep above bufferBaseline without the origin, or a source was added.
 	progressAt     time.Time
 	bufferBaseline time.Duration
+	// deliveredAt is the time of the last verified chunk from any source.
+	deliveredAt time.Time
 }
 
 // trackBufferLocked updates the record of the buffer, and reports whether it is low.
@@ -65,6 +67,19 @@ func (d *downloader) isRequestedLocked(id manifest.ChunkID) bool {
 		}
 	}
 	return false
+}
+
+// countRequestsLocked returns the number of outstanding requests.
+func (d *downloader) countRequestsLocked() (count int) {
+	for _, source := range d.sources {
+		count += len(source.requests)
+	}
+	return count
+}
+
+// canRequestLocked reports whether any source could take another request.
+func (d *downloader) canRequestLocked(now time.Time) bool {
+	return slices.ContainsFunc(d.sources, func(s *source) bool { return s.canRequestLocked(1, now) })
 }
 
 // requestChunkLocked asks the fastest of the sources that satisfy holds for chunk,
@@ -109,12 +124,11 @@ func (d *downloader) canSpendLocked(price uint32) bool {
 	return total <= d.env.settings.SpendingLimit
 }
 
-// isBufferLowLocked reports whether the sources are failing to keep the first
-// half of the peer-fed part of the window filled.
+// isBufferLowLocked reports whether the sources are failing to keep the buffer well above its floor.
 func (d *downloader) isBufferLowLocked(now time.Time) bool {
 	_, incomplete := d.cache.findFirstMissingLocked()
 	return incomplete && d.env.window.isPlaying(now) &&
-		(d.cache.measureBufferLocked(now) < (d.env.policy.UrgentWindow+d.env.getReadAheadLocked())/2 || d.origin.isInUse(now))
+		(d.cache.measureBufferLocked(now) < d.env.getLowBufferLocked() || d.origin.isInUse(now))
 }
 
 // maintainSourcesLocked applies the timeouts of each source, and drops those

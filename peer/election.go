@@ -43,7 +43,7 @@ func (e *seederElection) electSeederLocked(candidates []client.Candidate, now ti
 	self := client.Candidate{Handle: e.env.client.Handle(), Position: e.env.window.cursor.Index, SpareKbps: e.uploader.computeSpareKbpsLocked(now)}
 	if !e.env.window.playheadMovedAt.IsZero() {
 		e.hasNearbyUploader = e.includesNearbyUploaderLocked(candidates)
-	} else if e.downloader.isBufferLowLocked(now) && shouldSeed(self, candidates, e.env.getStreamKbpsLocked(), e.env.window.length) {
+	} else if e.downloader.isBufferLowLocked(now) && shouldSeed(self, candidates, e.env.getStreamKbpsLocked(), e.env.window.getNeighbourRadius()) {
 		e.seeding = true
 	}
 }
@@ -52,7 +52,7 @@ func (e *seederElection) electSeederLocked(candidates []client.Candidate, now ti
 func (e *seederElection) includesNearbyUploaderLocked(candidates []client.Candidate) bool {
 	return slices.ContainsFunc(candidates, func(other client.Candidate) bool {
 		return other.Standing != protocol.StandingSuspect && other.SpareKbps >= e.env.getStreamKbpsLocked() &&
-			isNeighbour(client.Candidate{Position: e.env.window.cursor.Index}, other, e.env.window.length)
+			isNeighbour(client.Candidate{Position: e.env.window.cursor.Index}, other, e.env.window.getNeighbourRadius())
 	})
 }
 
@@ -88,16 +88,16 @@ func (e *seederElection) isDelayingReadsLocked(now time.Time) bool {
 	return e.hasNearbyUploader && now.Sub(e.env.window.playheadMovedAt) < playheadPauseTimeout && e.downloader.canOfferLocked(now)
 }
 
-// getLeadTimeLocked returns up to half the read-ahead. Account IDs are uniform, and
+// getLeadTimeLocked returns up to maxCursorLead. Account IDs are uniform, and
 // the square spreads out the longest leads, so that one viewer is clearly first.
 func (e *seederElection) getLeadTimeLocked() time.Duration {
 	account := e.env.client.Account()
 	fraction := float64(account[len(account)-1]) / 256
-	return time.Duration(fraction * fraction * float64(e.env.getReadAheadLocked()/2))
+	return time.Duration(fraction * fraction * float64(e.env.getCursorLeadLocked()))
 }
 
 // mayHoldNextLocked reports whether candidate is likely to hold the chunks that the Peer lacks.
 func (e *seederElection) mayHoldNextLocked(candidate client.Candidate) bool {
 	// Any viewer near the same position may be the first to hold a chunk.
-	return candidate.HoldsNext || e.hasNearbyUploader && isNeighbour(client.Candidate{Position: e.env.window.cursor.Index}, candidate, e.env.window.length)
+	return candidate.HoldsNext || e.hasNearbyUploader && isNeighbour(client.Candidate{Position: e.env.window.cursor.Index}, candidate, e.env.window.getNeighbourRadius())
 }

@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -84,10 +83,6 @@ func (e *environment) isMainTrack(track uint16) bool {
 	tracks := e.title.Tracks()
 	isVideo := func(track manifest.Track) bool { return track.Kind == manifest.Video }
 	return isVideo(tracks[track]) || tracks[track].Kind == manifest.Audio && !slices.ContainsFunc(tracks, isVideo)
-}
-
-func (e *environment) getReadAheadLocked() time.Duration {
-	return max(cmp.Or(e.settings.ReadAhead, DefaultReadAhead), e.policy.UrgentWindow)
 }
 
 // hasTicketLocked reports whether other viewers would accept the Peer's offers for the

@@ -48,7 +48,10 @@ func (p *Peer) AddChunk(ctx context.Context, id manifest.ChunkID, data []byte) e
 		p.ReleaseChunk(id)
 		return err
 	}
-	p.storeChunk(id, data, SourceOrigin, func(time.Time) { delete(p.origin.fetches, id) })
+	p.storeChunk(id, data, SourceOrigin, func(now time.Time) {
+		delete(p.origin.fetches, id)
+		p.origin.addedAt = now
+	})
 	p.cache.recordRead(id)
 	return nil
 }
@@ -63,23 +66,18 @@ func (p *Peer) AddOriginBytes(byteCount int64) {
 // WaitForChunk is ReadChunk for a caller that takes the bytes from the Store itself,
 // which saves a copy. That Store must have been empty when the Peer started.
 func (p *Peer) WaitForChunk(ctx context.Context, id manifest.ChunkID) error {
-	if _, err := p.title.LoadChunk(ctx, id); err != nil {
+	chunk, err := p.title.LoadChunk(ctx, id)
+	if err != nil {
 		return err
 	}
 	if p.isMainTrack(id.Track) {
 		p.moveCursor(id)
 	}
+	p.prefetchAudio(chunk)
 	defer p.cache.pinChunk(id)()
-	err := p.waitForChunk(ctx, id)
+	err = p.waitForChunk(ctx, id)
 	if err == nil {
 		p.cache.recordRead(id)
 	}
 	return err
-}
-
-// ExpectsPeers reports whether the Peer has a source, or nearby viewers will soon hold the chunks that it needs.
-func (p *Peer) ExpectsPeers() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return len(p.downloader.sources) > 0 || p.election.isDelayingReadsLocked(time.Now())
 }

@@ -33,7 +33,9 @@ type originFetcher struct {
 	loadingPage bool
 	isExternal  bool
 	// fetchedAt is the start of the last fetch within the window.
-	fetchedAt    time.Time
+	fetchedAt time.Time
+	// addedAt is the time of the last AddChunk.
+	addedAt      time.Time
 	backoffUntil time.Time
 }
 

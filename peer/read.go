@@ -62,7 +62,8 @@ func (p *Peer) moveCursor(id manifest.ChunkID) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()
-	if jumped := p.window.moveTo(id, &p.title.Tracks()[id.Track], p.getReadAheadLocked(), now); !jumped {
+	track := &p.title.Tracks()[id.Track]
+	if jumped := p.window.moveTo(id, track, p.cache.computeWindowLengthLocked(track), now); !jumped {
 		return
 	}
 	p.origin.cancelPrefetchLocked()
@@ -114,6 +115,9 @@ func (p *Peer) storeChunk(id manifest.ChunkID, data []byte, source Source, finis
 		for _, sink := range p.uploader.sinks {
 			sink.recordCachedLocked(id)
 		}
+	}
+	if source == SourcePeer {
+		p.downloader.deliveredAt = now
 	}
 	evicted := p.cache.evictLocked()
 	p.cache.wakeWaitersLocked(id, nil)

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -16,7 +17,7 @@ import (
 	"github.com/novellastream/chunkpay/manifest"
 )
 
-const testChunkCount = 600
+const testChunkCount, testReadAhead = 600, 13 * time.Second
 
 // testOrigin is an in-memory origin whose media reads can be intercepted.
 type testOrigin struct {
@@ -45,8 +46,16 @@ func newTestOrigin(t *testing.T) *testOrigin {
 	return &testOrigin{Source: catalog.NewSource(0), catalog: catalog}
 }
 
+// shortenBuffer sets a short buffer floor and read-ahead unless config has its own, so that a test needs few
+// chunks. readahead_test.go covers the defaults.
+func shortenBuffer(config *Config) {
+	config.Policy.UrgentWindow = cmp.Or(config.Policy.UrgentWindow, 3*time.Second)
+	config.Settings.ReadAhead = cmp.Or(config.Settings.ReadAhead, testReadAhead)
+}
+
 // startPeer starts a Peer without a client.
 func (o *testOrigin) startPeer(t *testing.T, config Config) *Peer {
+	shortenBuffer(&config)
 	var err error
 	if config.Title, err = manifest.Open(t.Context(), o, synthetic.FormatName(0), []ed25519.PublicKey{o.catalog.PublisherKey()}); err != nil {
 		t.Fatal(err)

@@ -143,7 +143,7 @@ func (s *swarm) startUploader(name string, playedCount uint32, config Config) *v
 }
 
 func (v *viewer) setUploadCap(bitsPerSecond int64) {
-	testutil.RequireNoError(v.swarm.t, v.UpdateSettings(Settings{UploadBitsPerSecond: bitsPerSecond}))
+	testutil.RequireNoError(v.swarm.t, v.UpdateSettings(Settings{UploadBitsPerSecond: bitsPerSecond, ReadAhead: testReadAhead}))
 }
 
 // playChunks reads the chunks in [start, end), checks their bytes, and returns the number from peers.

@@ -42,19 +42,27 @@ func (w *window) contains(id manifest.ChunkID) bool {
 	return id.Track == w.cursor.Track && id.Index-w.cursor.Index < w.length
 }
 
-// moveTo sets the cursor, and reports whether it jumped out of the window.
-func (w *window) moveTo(id manifest.ChunkID, track *manifest.Track, readAhead time.Duration, now time.Time) (jumped bool) {
+// moveTo sets the cursor and at most length, and reports whether the cursor jumped out of the window.
+func (w *window) moveTo(id manifest.ChunkID, track *manifest.Track, length uint32, now time.Time) (jumped bool) {
 	distance := int64(id.Index) - int64(w.cursor.Index)
-	seeked := id.Track == w.cursor.Track && (distance < -maxBackwardStep || distance > int64(w.length))
-	if seeked && w.started {
+	isSameTrack := w.started && id.Track == w.cursor.Track
+	if isSameTrack && (distance < -maxBackwardStep || distance > int64(w.getNeighbourRadius())) {
 		w.playheadSetAt = time.Time{} // It may be from before the seek.
 	}
-	jumped = !w.started || seeked || id.Track != w.cursor.Track
+	jumped = !isSameTrack || distance < -maxBackwardStep || distance > int64(w.length)
 	w.started, w.cursor, w.readAt = true, id, now
-	w.chunkDuration = max(track.Duration/time.Duration(track.ChunkCount), time.Millisecond)
-	// The factor 2 allows for passages whose bit rate is above the mean.
-	w.length = min(uint32(min(2*readAhead/w.chunkDuration+2, maxWindowLength)), track.ChunkCount-id.Index)
+	w.chunkDuration, w.length = computeChunkDuration(track), min(length, track.ChunkCount-id.Index)
 	return jumped
+}
+
+// computeChunkDuration returns the mean play time of a chunk of track, which is positive.
+func computeChunkDuration(track *manifest.Track) time.Duration {
+	return max(track.Duration/time.Duration(track.ChunkCount), time.Millisecond)
+}
+
+// getNeighbourRadius returns the neighbourhood in chunks.
+func (w *window) getNeighbourRadius() uint32 {
+	return min(uint32(neighbourhood/max(w.chunkDuration, time.Millisecond))+2, w.length)
 }
 
 func (w *window) isPlaying(now time.Time) bool { return w.started && now.Sub(w.readAt) < pauseTimeout }

@@ -29,7 +29,9 @@ import (
 
 const (
 	chunkCount = 96
-	// With the default settings, a viewer at chunk 0 takes urgentCount chunks from
+	// A short buffer floor and read-ahead keep the title short.
+	urgentWindow, readAhead = 3 * time.Second, 13 * time.Second
+	// With them, a viewer at chunk 0 takes urgentCount chunks from
 	// the origin, and reads ahead to windowCount.
 	urgentCount, windowCount = 12, 52
 	initialAllowance         = 10_000_000
@@ -129,6 +131,7 @@ func (f *fixture) startViewer(t *testing.T, name string, options viewerOptions) 
 	if options.connection == nil {
 		clientConfig = f.buildClientConfig(t, v.subject, amount)
 	}
+	options.policy.UrgentWindow, options.settings.ReadAhead = urgentWindow, cmp.Or(options.settings.ReadAhead, readAhead)
 	v.Peer = testutil.Must(peer.New(peer.Config{
 		Title: options.title, Swarm: cmp.Or(options.swarm, formatSwarm(t)), Client: clientConfig, Connection: options.connection,
 		Transports: []peer.Transport{transport}, Settings: options.settings, Policy: options.policy,

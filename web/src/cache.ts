@@ -1,4 +1,4 @@
-import type { CoreSession, CoreStatus } from "./core.js";
+import type { CoreSession } from "./core.js";
 import type { Bytes } from "./crypto.js";
 import type { Chunk } from "./manifest.js";
 
@@ -6,24 +6,13 @@ import type { Chunk } from "./manifest.js";
 const MAX_RETAINED_BYTES = 32 * 1024 * 1024;
 /** The longest that segments wait for the module, in total. */
 const SESSION_TIMEOUT_MS = 5000;
-/** The time for which the buffer may stay short while the first peers are found. */
-const FIRST_SEARCH_MS = 2000;
-/** A segment waits only while it is due later than this, in seconds. */
-const DEADLINES = {
-  /** The peer gives up on its sources earlier. This holds even if the module has failed. */
-  withPeers: 1.5,
-  /** The peer's urgent window. */
-  duringFirstSearch: 3,
-  /** More than the default buffer of Shaka, so that a viewer without peers stalls no sooner than the plain player. */
-  withoutPeers: 12,
-};
+/** peer.DefaultUrgentWindow: with a shorter buffer, the origin serves at once, and the module is not downloaded. */
+export const BUFFER_FLOOR_SECONDS = 15;
 /**
- * While a viewer is between two uploaders, a player with a long buffer would fetch minutes of the title from the origin.
- * So a segment that is due later than this waits, until peers have delivered nothing for PEER_IDLE_TIMEOUT_MS.
+ * The peer decides how long a segment waits, and gives up on its sources 1 s below the floor. The page ends the wait
+ * this far below it, in case the module has failed or the title plays faster than real time.
  */
-const DISTANT_SECONDS = 20;
-const PEER_IDLE_TIMEOUT_MS = 10_000;
-const DISTANT_RETRY_DELAY_MS = 500;
+const FLOOR_MARGIN_SECONDS = 1.5;
 const POLL_INTERVAL_MS = 100;
 
 /** The peer's cache and sources, as far as they can be had without a stall. No method rejects. */
@@ -36,10 +25,6 @@ export class PeerCache {
   #isClosed = false;
   /** Settles when the session has stored every chunk that was passed to it. */
   #adding: Promise<unknown> = Promise.resolve();
-  #expectsPeers = false;
-  #firstSearchEndsAtMs: number | undefined;
-  /** The bytes from peers so far, and when they last grew. */
-  #delivery = { byteCount: 0, atMs: -Infinity };
 
   /** `startSession` settles when the session has started or failed, or at once if it is not worth waiting for. */
   constructor(private readonly startSession: () => Promise<unknown> | undefined) {}
@@ -77,48 +62,25 @@ export class PeerCache {
    * each of those to `add` or `release`. `getSlackSeconds` returns the time until the chunks are due.
    */
   async read(chunks: Chunk[], getSlackSeconds: () => number, signal: AbortSignal): Promise<(Bytes | undefined)[]> {
-    if (!this.#session && this.#mayWait(getSlackSeconds())) {
-      const starting = this.startSession();
-      if (starting) {
-        this.#sessionWaiting ??= Promise.race([
-          starting,
-          new Promise((resolve) => setTimeout(resolve, SESSION_TIMEOUT_MS)),
-        ]);
-        await waitWhile(this.#sessionWaiting, () => !signal.aborted && this.#mayWait(getSlackSeconds()));
-      }
+    const isAboveFloor = () => !signal.aborted && getSlackSeconds() > BUFFER_FLOOR_SECONDS;
+    const starting = !this.#session && isAboveFloor() && this.startSession();
+    if (starting) {
+      this.#sessionWaiting ??= Promise.race([
+        starting,
+        new Promise((resolve) => setTimeout(resolve, SESSION_TIMEOUT_MS)),
+      ]);
+      await waitWhile(this.#sessionWaiting, isAboveFloor);
     }
-    for (;;) {
-      const parts = await this.#readOnce(chunks, getSlackSeconds, signal);
-      const missing = chunks.filter((_, index) => !parts[index]);
-      const hasPeers = this.#session && performance.now() - this.#delivery.atMs < PEER_IDLE_TIMEOUT_MS;
-      if (missing.length === 0 || !hasPeers || signal.aborted || getSlackSeconds() <= DISTANT_SECONDS) return parts;
-      this.release(missing);
-      await new Promise((resolve) => setTimeout(resolve, DISTANT_RETRY_DELAY_MS));
-    }
-  }
-
-  recordStatus({ statistics: { peerBytes }, expectsPeers }: CoreStatus): void {
-    this.#expectsPeers = expectsPeers;
-    if (peerBytes > this.#delivery.byteCount) this.#delivery = { byteCount: peerBytes, atMs: performance.now() };
-  }
-
-  #mayWait(slackSeconds: number): boolean {
-    if (this.#expectsPeers) return slackSeconds > DEADLINES.withPeers;
-    if (slackSeconds <= DEADLINES.duringFirstSearch) return false;
-    this.#firstSearchEndsAtMs ??= performance.now() + FIRST_SEARCH_MS;
-    return performance.now() < this.#firstSearchEndsAtMs || slackSeconds > DEADLINES.withoutPeers;
-  }
-
-  async #readOnce(chunks: Chunk[], getSlackSeconds: () => number, signal: AbortSignal): Promise<(Bytes | undefined)[]> {
+    const mayWait = () => getSlackSeconds() > BUFFER_FLOOR_SECONDS - FLOOR_MARGIN_SECONDS;
     // A gap behind the peer's position would make it announce that it holds nothing.
-    await waitWhile(this.#adding, () => this.#mayWait(getSlackSeconds()));
+    await waitWhile(this.#adding, mayWait);
     // A read would move the peer's position back to a segment that the player has abandoned.
     if (!this.#session || signal.aborted) return [];
     const controller = new AbortController();
     const reading = this.#session.readChunks(chunks.map(encodeId), controller.signal).catch(() => []);
     const stopWaiting = () => controller.abort();
     signal.addEventListener("abort", stopWaiting);
-    await waitWhile(reading, () => this.#mayWait(getSlackSeconds()));
+    await waitWhile(reading, mayWait);
     signal.removeEventListener("abort", stopWaiting);
     stopWaiting();
     return reading;

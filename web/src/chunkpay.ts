@@ -3,10 +3,10 @@
 import type { default as Hls, HlsConfig, Level } from "hls.js";
 import { Account, type AccountHost } from "./account.js";
 import { attachHls, createHlsConfig } from "./adapters/hls.js";
-import { PeerCache } from "./cache.js";
+import { BUFFER_FLOOR_SECONDS, PeerCache } from "./cache.js";
 import { addListener, createAbortController, isSupported } from "./compat.js";
 import { Connection } from "./connection.js";
-import { type CoreSession, type CoreStatus, type CoreSwarm, loadCore } from "./core.js";
+import { type CoreSession, type CoreStatus, type CoreSwarm, isCoreLoaded, loadCore } from "./core.js";
 import type { Bytes } from "./crypto.js";
 import { deleteEntitlementCookies, EXPIRY_MARGIN_MS } from "./entitlement.js";
 import { convertError, describeUri, ManifestUnavailableError } from "./errors.js";
@@ -40,6 +40,8 @@ import type {
 const TICK_INTERVAL_MS = 1000;
 /** The size of the module with gzip. */
 const MODULE_BYTES = 1_900_000;
+/** A player that fills its buffer leaves shorter pauses than this between two segments. */
+const PLAYER_IDLE_MS = 500;
 
 /** One viewer of one title: a peer between one player and its CDN. */
 export class Chunkpay {
@@ -300,10 +302,9 @@ export class Chunkpay {
   /** Starts the module unless its download could take the bandwidth that the buffer needs. */
   #startIfBuffered(): Promise<unknown> | undefined {
     const { meter, timeline } = this.#loader;
-    const downloadMs = meter.estimateDurationMs(MODULE_BYTES) ?? 0;
-    return downloadMs <= 1000 * Math.max(timeline.bufferSeconds / 2, 1)
-      ? this.#startInBackground()
-      : this.#backgroundStart;
+    const downloadSeconds = (meter.estimateDurationMs(MODULE_BYTES) ?? 0) / 1000;
+    const hasReserve = timeline.bufferSeconds >= Math.max(BUFFER_FLOOR_SECONDS, 2 * downloadSeconds);
+    return isCoreLoaded() || hasReserve ? this.#startInBackground() : this.#backgroundStart;
   }
 
   #checkOpen(): void {
@@ -398,7 +399,8 @@ export class Chunkpay {
     if (!session) {
       // A page may create the next title early. That one waits for the connection of the current title.
       if (!this.#player && this.#options.swarm && Connection.isInUse(this.#options.swarm)) return;
-      if (meter.isIdle) void this.#startInBackground();
+      // A player that has stopped loading has all the buffer that it asks for, which may be less than the floor.
+      if (this.#loader.idleMs >= PLAYER_IDLE_MS) void this.#startInBackground();
       else if (timeline.bufferSeconds > 0) void this.#startIfBuffered();
       return;
     }
@@ -409,7 +411,6 @@ export class Chunkpay {
 
   #recordStatus(status: CoreStatus): void {
     const { statistics, balance } = status;
-    this.#cache.recordStatus(status);
     this.#emit("statistics", statistics);
     if (balance) this.#account.recordLastBalance(balance);
     if (statistics.connected && this.#swarm) this.#account.checkClock(this.#swarm);

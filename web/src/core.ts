@@ -86,8 +86,6 @@ export interface CoreError {
 export interface CoreStatus {
   statistics: Statistics;
   balance?: Balance;
-  /** Whether the peer has an uploader, or neighbours that will soon hold what it needs. */
-  expectsPeers: boolean;
 }
 
 /** A gateway connection with its wallet. No method may be called after `close`. */
@@ -199,13 +197,25 @@ const scriptUrl = typeof document === "object" && (document.currentScript as HTM
 const STALL_TIMEOUT_MS = 20_000;
 
 let loading: Promise<Core> | undefined;
+let isLoaded = false;
+
+/** Whether `loadCore` has succeeded, so that another session costs no download. */
+export function isCoreLoaded(): boolean {
+  return isLoaded;
+}
 
 /** Returns the module, which all sessions of a page share. A failed load is retried by the next call. */
 export function loadCore(url?: string | URL): Promise<Core> {
-  loading ??= startCore(url).catch((error: unknown) => {
-    loading = undefined;
-    throw convertError(error, "wasm_unavailable");
-  });
+  loading ??= startCore(url).then(
+    (core) => {
+      isLoaded = true;
+      return core;
+    },
+    (error: unknown) => {
+      loading = undefined;
+      throw convertError(error, "wasm_unavailable");
+    },
+  );
   return loading;
 }
 

@@ -78,6 +78,8 @@ export class TitleLoader {
   #hasPlaylist = false;
   /** The text of the player's current top playlist, if that is the title's and has content steering. */
   #steeredPlaylist: string | undefined;
+  #pendingCount = 0;
+  #answeredAtMs = -Infinity;
 
   constructor(host: LoaderHost, options: Options, publisherKeys: Bytes[]) {
     this.#host = host;
@@ -96,6 +98,11 @@ export class TitleLoader {
 
   get manifest(): Manifest | undefined {
     return this.#publication.manifest;
+  }
+
+  /** The time for which the player has had no request in progress. */
+  get idleMs(): number {
+    return this.#pendingCount === 0 ? performance.now() - this.#answeredAtMs : 0;
   }
 
   loadManifest(): Promise<Manifest> {
@@ -124,6 +131,7 @@ export class TitleLoader {
     };
     const token = this.entitlement.current?.token;
     let response: HttpResponse;
+    this.#pendingCount++;
     try {
       // Unless playlists are rewritten, only a signed one or the page can have named an interstitial.
       if (request.isInterstitial && !this.#options.rewrittenPlaylists) response = await this.#send(request);
@@ -137,6 +145,8 @@ export class TitleLoader {
       const status = error instanceof OriginError ? error.status : (STATUSES_BY_CODE[error.code] ?? 502);
       response = { status, url: request.url, data: new ArrayBuffer(0) };
     }
+    this.#pendingCount--;
+    this.#answeredAtMs = performance.now();
     verifiedBuffers.add(response.data);
     const durationMs = this.meter.estimateDurationMs(response.data.byteLength) ?? performance.now() - startedAt;
     return { ...response, original: sent.has(response) ? response : undefined, durationMs: Math.max(durationMs, 1) };

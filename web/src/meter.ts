@@ -9,30 +9,20 @@ const SAMPLE_WEIGHT = 0.2;
 export class OriginMeter {
   /** The bytes received since the last call of `takeByteCount`. */
   #byteCount = 0;
-  #activeCount = 0;
   // The throughput, as the moving averages of the size and the time of a response.
   #meanBytes = 0;
   #meanMs = 0;
 
-  get isIdle(): boolean {
-    return this.#activeCount === 0;
-  }
-
   async measure(sending: Promise<HttpResponse>): Promise<HttpResponse> {
     const startedAt = performance.now();
-    this.#activeCount++;
-    try {
-      const response = await sending;
-      const { byteLength } = response.data;
-      this.#byteCount += byteLength;
-      if (byteLength >= MIN_SAMPLE_BYTES) {
-        this.#meanBytes += SAMPLE_WEIGHT * (byteLength - this.#meanBytes);
-        this.#meanMs += SAMPLE_WEIGHT * (performance.now() - startedAt - this.#meanMs);
-      }
-      return response;
-    } finally {
-      this.#activeCount--;
+    const response = await sending;
+    const { byteLength } = response.data;
+    this.#byteCount += byteLength;
+    if (byteLength >= MIN_SAMPLE_BYTES) {
+      this.#meanBytes += SAMPLE_WEIGHT * (byteLength - this.#meanBytes);
+      this.#meanMs += SAMPLE_WEIGHT * (performance.now() - startedAt - this.#meanMs);
     }
+    return response;
   }
 
   /** Returns the time that the origin would take to send `byteCount` bytes, or undefined before the first sample. */

@@ -1,12 +1,13 @@
 // How a segment is put together from peers and the origin, in the cases that a browser test cannot provoke reliably.
 import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
+import { readFile } from "node:fs/promises";
 import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { importSource } from "./source.js";
 
 const { SegmentAssembler } = await importSource("segment.ts");
-const { PeerCache } = await importSource("cache.ts");
+const { BUFFER_FLOOR_SECONDS, PeerCache } = await importSource("cache.ts");
 
 const CHUNK_SIZE = 10;
 const FILE = Uint8Array.from({ length: 4 * CHUNK_SIZE }, (_, index) => index);
@@ -82,46 +83,34 @@ describe("the assembler", () => {
 });
 
 describe("the wait for peers", () => {
-  /** Starts a read of a chunk that no peer delivers. With `isPeerWaiting`, the module waits until it is told to stop. */
-  async function startRead({ isPeerWaiting, status, slackSeconds }) {
+  test("ends just below the buffer floor even if the module does not answer", { timeout: 8000 }, async () => {
     const cache = new PeerCache(() => undefined);
-    const readChunks = (_, signal) =>
-      new Promise((resolve) => (isPeerWaiting ? signal.addEventListener("abort", () => resolve([])) : resolve([])));
+    const readChunks = (_, signal) => new Promise((resolve) => signal.addEventListener("abort", () => resolve([])));
     await cache.start({ readChunks, releaseChunks: async () => {} });
-    cache.recordStatus(status);
-    const read = { slackSeconds, isPending: true };
-    read.done = cache
-      .read([CHUNKS[0]], () => read.slackSeconds, new AbortController().signal)
-      .then(() => (read.isPending = false));
-    return read;
-  }
+    let [slackSeconds, isPending] = [BUFFER_FLOOR_SECONDS - 1, true];
+    const reading = cache
+      .read([CHUNKS[0]], () => slackSeconds, new AbortController().signal)
+      .then(() => (isPending = false));
+    await sleep(700);
+    assert.ok(isPending);
+    slackSeconds = BUFFER_FLOOR_SECONDS - 2;
+    await reading;
+  });
 
-  for (const [name, options, waitingSeconds, endingSeconds] of [
-    [
-      "ends before a stall even if the module does not answer",
-      { isPeerWaiting: true, status: { expectsPeers: true, statistics: {} } },
-      2,
-      1,
-    ],
-    [
-      "keeps a long buffer while there are no peers",
-      { isPeerWaiting: true, status: { expectsPeers: false, statistics: {} } },
-      13,
-      11,
-    ],
-    [
-      "keeps a distant segment from the origin between two uploaders",
-      { status: { expectsPeers: false, statistics: { peerBytes: 1 } } },
-      21,
-      19,
-    ],
-  ]) {
-    test(name, { timeout: 8000 }, async () => {
-      const read = await startRead({ ...options, slackSeconds: waitingSeconds });
-      await sleep(700);
-      assert.ok(read.isPending);
-      read.slackSeconds = endingSeconds;
-      await read.done;
-    });
-  }
+  test("starts the module only above the buffer floor", async () => {
+    let startCount = 0;
+    const cache = new PeerCache(() => void startCount++);
+    for (const [slackSeconds, expectedCount] of [
+      [BUFFER_FLOOR_SECONDS, 0],
+      [BUFFER_FLOOR_SECONDS + 1, 1],
+    ]) {
+      await cache.read([CHUNKS[0]], () => slackSeconds, new AbortController().signal);
+      assert.equal(startCount, expectedCount);
+    }
+  });
+
+  test("has the buffer floor of the peer", async () => {
+    const source = await readFile(new URL("../../peer/config.go", import.meta.url), "utf8");
+    assert.match(source, new RegExp(`DefaultUrgentWindow = ${BUFFER_FLOOR_SECONDS} \\* time.Second`));
+  });
 });

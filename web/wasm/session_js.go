@@ -112,7 +112,7 @@ func (s *session) reportPlayback(arguments []js.Value) (any, error) {
 
 func (s *session) getStatistics([]js.Value) (any, error) {
 	statistics, viewer := s.Peer.Statistics(), s.Peer.Client()
-	result := map[string]any{"expectsPeers": s.Peer.ExpectsPeers(), "statistics": map[string]any{
+	result := map[string]any{"statistics": map[string]any{
 		"connected": viewer != nil && viewer.Connected(),
 		"peerBytes": statistics.PeerBytes, "originBytes": statistics.OriginBytes,
 		"uploadedBytes": statistics.UploadedBytes, "cacheBytes": statistics.CacheBytes,

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +24,7 @@ import (
 )
 
 const (
-	// initialReadAhead is what an initial viewer's peer holds ahead of its player at second 0.
+	// initialReadAhead keeps an initial viewer from buying chunks before second 0. It is also the interval of its reads.
 	initialReadAhead = 3 * time.Second
 	// corruptUploadMbps is the least upload rate of a corrupt_chunk cheater.
 	corruptUploadMbps = 20
@@ -143,7 +144,8 @@ func (v *viewer) findInitialRange() peer.Range {
 	if v.session.Kind == schedule.Linger {
 		start, end = track.FindChunk(max(convertPosition(v.session.Position)-v.session.Played, 0)), track.FindChunk(readEnd)
 	} else {
-		end = track.FindChunk(readEnd + max(initialReadAhead, 2*track.SegmentDuration))
+		floorEnd := convertPosition(v.session.Position) + cmp.Or(v.driver.options.Policy.UrgentWindow, peer.DefaultUrgentWindow)
+		end = track.FindChunk(max(floorEnd, readEnd+2*track.SegmentDuration))
 	}
 	count := uint32(min(int64(end-start), v.settings.CacheSize/int64(track.ChunkSize)))
 	return peer.Range{First: manifest.ChunkID{Track: v.getTrackIndex(), Index: end - count}, Count: count}
@@ -179,6 +181,9 @@ func (v *viewer) resume(ctx context.Context) {
 	track := v.getTrack()
 	next := track.FindChunk(convertPosition(v.session.Position) + v.player.getInitialBuffer())
 	for begun := false; !begun; {
+		if v.player.getInitialBuffer() > 0 {
+			v.peer.SetPlayhead(convertPosition(v.session.Position))
+		}
 		id := manifest.ChunkID{Track: v.getTrackIndex(), Index: min(next, track.ChunkCount-1)}
 		if _, err := v.readChunk(ctx, id); ctx.Err() != nil || errors.Is(err, peer.ErrClosed) {
 			return
