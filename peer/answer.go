@@ -101,8 +101,8 @@ func (p *Peer) acceptOfferLocked(offer *peerwire.Offer, account payword.AccountI
 		return errors.New("no upload slot is free")
 	case offer.Standby && len(p.uploader.standbySinks) >= p.uploader.getMaxStandbySinksLocked():
 		return fmt.Errorf("the limit of %d standby pairs is reached", p.uploader.getMaxStandbySinksLocked())
-	case offer.TitleID != p.title.ID() || offer.Track != p.window.cursor.Track:
-		return fmt.Errorf("the peer does not play track %d of this manifest", offer.Track)
+	case offer.TitleID != p.title.ID() || !p.hasTrackLocked(offer.Track):
+		return fmt.Errorf("the peer neither plays nor holds track %d of this manifest", offer.Track)
 	case transport == nil:
 		return fmt.Errorf("transport %d is not supported", offer.Transport)
 	case p.exclusions.isBanned(account, now):

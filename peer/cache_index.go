@@ -14,6 +14,8 @@ type cacheIndex struct {
 	order list.List
 	// Invariant: size is the sum of the sizes of entries.
 	size int64
+	// chunkCounts holds the number of entries of each track.
+	chunkCounts map[uint16]int
 	// reservedSize is the part of the cache size that other Peers use.
 	reservedSize int64
 }
@@ -34,7 +36,7 @@ type cacheEntry struct {
 }
 
 func newCacheIndex(stored []StoredChunk) *cacheIndex {
-	cache := &cacheIndex{entries: make(map[cacheKey]*list.Element, len(stored))}
+	cache := &cacheIndex{entries: make(map[cacheKey]*list.Element, len(stored)), chunkCounts: make(map[uint16]int)}
 	for _, chunk := range stored {
 		cache.insert(cacheEntry{id: chunk.ID, size: chunk.Size, source: SourceStore, verified: chunk.Verified})
 	}
@@ -59,6 +61,7 @@ func (c *cacheIndex) insert(entry cacheEntry) bool {
 	}
 	c.entries[packID(entry.id)] = c.order.PushBack(&entry)
 	c.size += int64(entry.size)
+	c.chunkCounts[entry.id.Track]++
 	return true
 }
 
@@ -72,6 +75,7 @@ func (c *cacheIndex) markUsed(id manifest.ChunkID) {
 func (c *cacheIndex) remove(id manifest.ChunkID) {
 	if element := c.entries[packID(id)]; element != nil {
 		c.size -= int64(c.order.Remove(element).(*cacheEntry).size)
+		c.chunkCounts[id.Track]--
 		delete(c.entries, packID(id))
 	}
 }

@@ -87,7 +87,7 @@ func (p *Peer) broadcastStatusLocked(now time.Time) {
 func (r *pair) recordStatusLocked(status *peerwire.Status, now time.Time) {
 	r.status, r.statusAt = *status, now
 	ticket := status.Ticket
-	if (r.ticket == nil || ticket != *r.ticket) && r.limiter.AllowN(now, 1) && r.peer.credentials.checkTicketLocked(&ticket, r.account, r.track, now) == nil {
+	if (r.ticket == nil || ticket != *r.ticket) && r.limiter.AllowN(now, 1) && r.peer.credentials.verifyTicketLocked(&ticket, r.account, now) == nil {
 		r.ticket = &ticket
 	}
 }
@@ -105,10 +105,11 @@ func (s *sink) introduceNeighboursLocked(need peerwire.FindNeighbours, now time.
 		return
 	}
 	var reply peerwire.Neighbours
+	isAllowed := s.relayBudget > 0 && s.canServeTrackLocked(need.Track, now)
 	for r := range s.peer.listNeighboursLocked() {
 		status := r.status.Extrapolate(now.Sub(r.statusAt))
-		if s.relayBudget > 0 && r.tradedCount > 0 && r.account != s.account && r.hasValidTicketLocked(now) &&
-			status.Track == s.track && status.SpareKbps > 0 && status.HoldsNext(need) {
+		if isAllowed && r.tradedCount > 0 && r.account != s.account && r.hasValidTicketLocked(now) &&
+			status.Track == need.Track && status.SpareKbps > 0 && status.HoldsNext(need) {
 			status.Ticket, status.Peer, status.SpareKbps = *r.ticket, 0, r.limitClaim(status.SpareKbps)
 			reply.Statuses = append(reply.Statuses, status)
 		}

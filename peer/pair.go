@@ -27,7 +27,7 @@ const (
 	controlMessageRate, controlMessageBurst = 200, 400
 )
 
-// pairState is the phase of a pair. It only increases.
+// pairState is the phase of a pair. It only increases, except that an active pair may return to standby.
 type pairState uint8
 
 const (
@@ -43,7 +43,8 @@ const (
 type pair struct {
 	peer    *Peer
 	account payword.AccountID
-	track   uint16
+	// track is that of the offer, and then the one that the downloader last asked for.
+	track uint16
 	// ctx ends with the pair, which closes its connection.
 	ctx    context.Context
 	cancel context.CancelCauseFunc

@@ -66,11 +66,18 @@ func (d *downloader) isSearchingLocked(now time.Time) bool {
 	return d.planner != nil && d.planner.IsSearching(now)
 }
 
-// restartPairingLocked ends all sources, which were matched by position, and makes the
-// next announcement and search immediate.
+// restartPairingLocked makes the next announcement and search immediate. It ends all sources, which
+// were matched by position, unless the cursor has moved to another track.
 func (p *Peer) restartPairingLocked() {
 	p.announcer.announcedAt, p.election.seeding = time.Time{}, false
-	if p.downloader.planner != nil {
+	switch now := time.Now(); {
+	case p.downloader.hasSwitchedTrackLocked():
+		p.announcer.announceLocked(now)
+		if !p.hasTicketLocked(now) {
+			p.client.FlushAnnounce() // A premium track needs another ticket.
+		}
+		p.downloader.switchTrackLocked(now)
+	case p.downloader.planner != nil:
 		p.downloader.planner.Restart()
 	}
 }
@@ -144,6 +151,7 @@ func (h pairingHost) Disconnect(plan *pairing.Pair) {
 
 func (h pairingHost) RequestIntroductions(plan *pairing.Pair) {
 	need := h.cache.describeNeedLocked()
+	need.Track = h.window.cursor.Track
 	plan.Link.(*source).sendLocked(&need)
 }
 

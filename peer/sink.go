@@ -46,6 +46,9 @@ type sink struct {
 	// paidAt is the time of the last new token, and owedSince that from which the
 	// next one has been due. owedSince is meaningful only while tokens are owed.
 	paidAt, owedSince time.Time
+	// unpaidSlotTime is how long the downloader had held its slot without paying when it last released
+	// it. That time counts towards sinkIdleTimeout in its next slot.
+	unpaidSlotTime time.Duration
 	// refusedSince is when the payee first refused a reservation since the last token or transfer, or zero.
 	refusedSince time.Time
 	// settled is closed by the downloader's Settled.
@@ -161,7 +164,9 @@ func (s *sink) handleMessage(message protocol.Message) (err error) {
 		s.recordTokensLocked(newTokenCount, now)
 	case *peerwire.Interest:
 		s.grantSlotLocked(now)
-		err = s.subscribeLocked(message)
+		err = s.subscribeLocked(message, now)
+	case *peerwire.ReleaseSlot:
+		s.releaseSlotLocked(now)
 	case *peerwire.Request:
 		if s.grantSlotLocked(now); !s.isAuthorizedLocked(now) {
 			s.stopLocked(now)
@@ -197,21 +202,26 @@ func (s *sink) recordTokensLocked(count int, now time.Time) {
 	}
 }
 
-// isAuthorizedLocked reports whether the downloader's last ticket still allows the track.
+// isAuthorizedLocked reports whether the downloader's last ticket still allows the subscribed track.
 func (s *sink) isAuthorizedLocked(now time.Time) bool {
-	if s.peer.title.Tracks()[s.track].Premium {
-		return s.hasValidTicketLocked(now)
-	}
-	return s.hasValidTicketLocked(now.Add(-ticketGracePeriod))
+	return s.canServeTrackLocked(s.track, now) && s.hasValidTicketLocked(now.Add(-ticketGracePeriod))
 }
 
 func (s *sink) isOwedTokens() bool { return payword.CountTokens(s.sentBytes) > s.tokenCount }
 
-func (s *sink) subscribeLocked(interest *peerwire.Interest) error {
+func (s *sink) subscribeLocked(interest *peerwire.Interest, now time.Time) error {
 	if interest.Count > peerwire.MaxWindowLength {
 		return fmt.Errorf("%w: interest in %d chunks, maximum %d", peerwire.ErrViolation, interest.Count, peerwire.MaxWindowLength)
 	}
-	s.have = peerwire.Have{Start: interest.Start, Bitmap: make([]byte, (interest.Count+7)/8)}
+	if !s.canServeTrackLocked(interest.Track, now) {
+		s.stopLocked(now)
+		return nil
+	}
+	if previous := s.track; interest.Track != previous {
+		s.withdrawRequestsLocked(func(track uint16) bool { return track == previous })
+		s.track = interest.Track
+	}
+	s.have = peerwire.Have{Track: s.track, Start: interest.Start, Bitmap: make([]byte, (interest.Count+7)/8)}
 	for offset := range uint32(8 * len(s.have.Bitmap)) {
 		id := manifest.ChunkID{Track: s.track, Index: interest.Start + offset}
 		s.have.Set(id.Index, s.peer.cache.contains(id))

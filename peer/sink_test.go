@@ -13,8 +13,9 @@ import (
 )
 
 // newQueueFixture returns a sink whose link takes 500 ms for each of 16 chunks.
-func newQueueFixture(now time.Time) *sink {
+func newQueueFixture(t *testing.T, now time.Time) *sink {
 	p := &Peer{environment: environment{
+		title:  buildDubbedTitle(t, time.Second, 0),
 		policy: Policy{MaxQueueDelay: 1200 * time.Millisecond}, settings: Settings{UploadBitsPerSecond: 2 * 8 * manifest.ChunkSize},
 	}}
 	p.cache = newChunkCache(&p.environment, nil)
@@ -27,7 +28,7 @@ func newQueueFixture(now time.Time) *sink {
 
 func TestUplinkOrdersAndRefusesRequests(t *testing.T) {
 	now := time.Now()
-	s := newQueueFixture(now)
+	s := newQueueFixture(t, now)
 	for _, request := range []peerwire.Request{
 		{Index: 0, TimeoutMillis: 9000}, // Would start after 1.5 s.
 		{Index: 1, TimeoutMillis: 3000},
@@ -60,14 +61,14 @@ func TestUplinkOrdersAndRefusesRequests(t *testing.T) {
 
 func TestSinkEnforcesProtocolLimits(t *testing.T) {
 	now := time.Now()
-	s := newQueueFixture(now)
+	s := newQueueFixture(t, now)
 	for index := range uint32(peerwire.MaxOutstandingRequests + 1) {
 		err := s.enqueueRequestLocked(&peerwire.Request{Index: index}, now)
 		if errors.Is(err, peerwire.ErrViolation) != (index == peerwire.MaxOutstandingRequests) {
 			t.Errorf("request %d: error = %v", index, err)
 		}
 	}
-	if err := s.subscribeLocked(&peerwire.Interest{Count: peerwire.MaxWindowLength + 1}); !errors.Is(err, peerwire.ErrViolation) {
+	if err := s.subscribeLocked(&peerwire.Interest{Count: peerwire.MaxWindowLength + 1}, now); !errors.Is(err, peerwire.ErrViolation) {
 		t.Errorf("oversized Interest: error = %v, expected %v", err, peerwire.ErrViolation)
 	}
 }
@@ -75,7 +76,7 @@ func TestSinkEnforcesProtocolLimits(t *testing.T) {
 func TestRequestsThatAreNotPaidForDelayNoOthers(t *testing.T) {
 	now := time.Now()
 	for name, unpaying := range map[string]*sink{"unfunded": {}, "withholding its token": {isFunded: true, refusedSince: now.Add(-tokenWaitTime)}} {
-		paying := newQueueFixture(now)
+		paying := newQueueFixture(t, now)
 		paying.isFunded, unpaying.pair = true, paying.pair
 		for index := range uint32(peerwire.MaxOutstandingRequests) {
 			testutil.RequireNoError(t, unpaying.enqueueRequestLocked(&peerwire.Request{Index: index, TimeoutMillis: 60000, RelayMbps: 255}, now))

@@ -66,6 +66,8 @@ type source struct {
 	// refusedCount is the number of requests that were answered with NotHeld or Busy.
 	refusedCount int
 	refusalRun   refusalRun
+	// isSwitching is true from a change of the Peer's track until it is known whether the uploader suits the new one.
+	isSwitching bool
 	// isStalled is true once endIfStalledLocked has ended the pair.
 	isStalled bool
 	// isReceiving is true from the first piece of a chunk until its payment.
@@ -81,7 +83,7 @@ type request struct {
 	sentAt, deadline time.Time
 }
 
-func (s *source) encodeIndex(id manifest.ChunkID) uint32 { return peerwire.EncodeIndex(s.track, id) }
+func (s *source) encodeIndex(id manifest.ChunkID) uint32 { return peerwire.EncodeIndex(id) }
 
 // findRequest returns the position in requests of the chunk that a message names by index, or -1.
 func (s *source) findRequest(index uint32) int {
@@ -138,7 +140,7 @@ func (s *source) stopLocked(now time.Time) {
 func (s *source) subscribeLocked() {
 	window := &s.peer.window
 	s.interestStart = window.cursor.Index
-	s.sendLocked(&peerwire.Interest{Start: s.interestStart, Count: uint16(window.length + interestStep)})
+	s.sendLocked(&peerwire.Interest{Track: s.track, Start: s.interestStart, Count: uint16(window.length + interestStep)})
 }
 
 func (s *source) sendCommitmentsLocked(now time.Time) {
@@ -259,6 +261,9 @@ func (s *source) maintainLocked(bufferLow bool, now time.Time) {
 		s.delay -= s.delay / 20
 	}
 	if s.checkRequestsLocked(now); s.ctx.Err() != nil || s.endIfStalledLocked(bufferLow, now) {
+		return
+	}
+	if s.updateMatchLocked(now); s.state != pairActive {
 		return
 	}
 	if !bufferLow || s.holdsMissingChunkLocked() {

@@ -65,13 +65,12 @@ func (s *source) handleMessage(message protocol.Message, current *assembly) erro
 	now := time.Now()
 	switch message := message.(type) {
 	case *peerwire.Have:
-		s.have.Start, s.have.Bitmap = message.Start, append(slices.Grow(s.have.Bitmap[:0], 1), message.Bitmap...)
+		s.recordHaveLocked(message, now)
 	case *peerwire.NotHeld:
 		if err := s.removeRefusedLocked(message.Index, current); err != nil {
 			return err
 		}
-		s.have.Set(message.Index, false)
-		s.notHeldIndex, s.backoffUntil = message.Index, now.Add(tickInterval)
+		s.recordNotHeldLocked(message.Index, now)
 	case *peerwire.Busy:
 		if err := s.removeRefusedLocked(message.Index, current); err != nil {
 			return err
@@ -91,6 +90,7 @@ func (s *source) handleMessage(message protocol.Message, current *assembly) erro
 		} else if s.plan.Payer != nil {
 			s.plan.Payer.SetPeer(message.Peer)
 		}
+		s.updateMatchLocked(now)
 	case *peerwire.Neighbours:
 		s.addIntroductionsLocked(message, now)
 		p.downloader.updatePairsLocked(now)
@@ -120,13 +120,37 @@ func (s *source) handleMessage(message protocol.Message, current *assembly) erro
 	return nil
 }
 
+func (s *source) recordHaveLocked(have *peerwire.Have, now time.Time) {
+	if have.Track != s.track || s.state != pairActive {
+		return // It answers an earlier subscription.
+	}
+	s.have.Start, s.have.Bitmap = have.Start, append(slices.Grow(s.have.Bitmap[:0], 1), have.Bitmap...)
+	if s.isSwitching {
+		s.updateMatchLocked(now)
+		s.peer.downloader.updatePairsLocked(now)
+	}
+}
+
+func (s *source) recordNotHeldLocked(index uint32, now time.Time) {
+	id := peerwire.DecodeIndex(index)
+	if s.isWithdrawn(id.Track) {
+		return
+	}
+	if id.Track == s.track {
+		s.have.Set(id.Index, false)
+	}
+	s.notHeldIndex, s.backoffUntil = index, now.Add(tickInterval)
+}
+
 func (s *source) removeRefusedLocked(index uint32, current *assembly) error {
 	position := s.findRequest(index)
 	if position < 0 || s.requests[position].chunk == current.chunk {
 		return fmt.Errorf("%w: refusal of chunk %d, which is not requested or has begun", peerwire.ErrViolation, index)
 	}
 	s.requests = slices.Delete(s.requests, position, position+1)
-	s.recordRefusalLocked(time.Now())
+	if !s.isWithdrawn(peerwire.DecodeIndex(index).Track) {
+		s.recordRefusalLocked(time.Now())
+	}
 	return nil
 }
 

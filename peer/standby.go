@@ -8,7 +8,7 @@ import (
 )
 
 // A standby pair is connected, and soon funded, but holds no upload slot. The downloader's
-// first Interest asks for one, and the uploader refuses with Goodbye if none is free.
+// Interest asks for one, and the uploader refuses with Goodbye if none is free.
 
 const (
 	// standbySinksPerSlot limits an uploader's standby pairs.
@@ -39,7 +39,7 @@ func (s *sink) grantSlotLocked(now time.Time) {
 		}
 		p.uploader.standbySinks, p.uploader.sinks = slices.Delete(p.uploader.standbySinks, index, index+1), append(p.uploader.sinks, s)
 	}
-	s.state, s.stateSince, s.paidAt = pairActive, now, now
+	s.state, s.stateSince, s.paidAt = pairActive, now, now.Add(-s.unpaidSlotTime)
 	p.announcer.announceLocked(now)
 }
 
@@ -71,18 +71,19 @@ func (r *pair) isStatusOverdue(now time.Time) bool {
 // once it has been unable to for a while.
 func (s *source) maintainStandbyLocked(now time.Time) {
 	p := s.peer
-	if !s.statusAt.IsZero() {
+	s.checkRequestsLocked(now) // A chunk may have been in transit when the slot was released.
+	if s.updateMatchLocked(now); !s.statusAt.IsZero() {
 		status := s.status.Extrapolate(now.Sub(s.statusAt))
 		s.plan.SpareKbps = status.SpareKbps
 		isTooBusy := status.SpareKbps < usefulSpareKbps && !p.downloader.hasEmptySlotLocked(now)
-		if status.Track != s.track || isTooBusy || !p.election.mayHoldNextLocked(convertStatus(&status, p.cache.describeNeedLocked())) {
+		if s.plan.IsMismatched() || isTooBusy || !p.election.mayHoldNextLocked(convertStatus(&status, p.cache.describeNeedLocked())) {
 			s.plan.SpareKbps = 0
 		}
 	}
 	if s.plan.SpareKbps > 0 && p.downloader.canOfferLocked(now) {
 		s.usefulAt = now
 	}
-	if now.Sub(s.usefulAt) > unusableTimeout || s.isStatusOverdue(now) {
+	if now.Sub(s.usefulAt) > s.getStandbyTimeout() || s.isStatusOverdue(now) {
 		s.stopLocked(now)
 	}
 }

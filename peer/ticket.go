@@ -26,6 +26,14 @@ type credentials struct {
 
 // checkTicketLocked returns an error unless ticket allows account to exchange track.
 func (c *credentials) checkTicketLocked(ticket *protocol.Ticket, account payword.AccountID, track uint16, now time.Time) error {
+	if c.title.Tracks()[track].Premium && !ticket.Premium {
+		return fmt.Errorf("track %d needs a premium ticket", track)
+	}
+	return c.verifyTicketLocked(ticket, account, now)
+}
+
+// verifyTicketLocked returns an error unless ticket allows account to exchange the title.
+func (c *credentials) verifyTicketLocked(ticket *protocol.Ticket, account payword.AccountID, now time.Time) error {
 	switch {
 	case c.ticket == nil:
 		return errors.New("the peer has no keys for tickets yet")
@@ -33,8 +41,6 @@ func (c *credentials) checkTicketLocked(ticket *protocol.Ticket, account payword
 		return fmt.Errorf("the ticket is for account %v, expected %v", ticket.Account, account)
 	case ticket.Title != c.swarmDigest:
 		return fmt.Errorf("the ticket is for another title: digest %x, expected %x", ticket.Title, c.swarmDigest)
-	case c.title.Tracks()[track].Premium && !ticket.Premium:
-		return fmt.Errorf("track %d needs a premium ticket", track)
 	}
 	err := ticket.Verify(c.ticket.Keys, c.ticket.ServiceTime(now))
 	if errors.Is(err, protocol.ErrTicketSignature) && c.client != nil {

@@ -88,9 +88,9 @@ func (s *sink) enqueueRequestLocked(request *peerwire.Request, now time.Time) er
 	if s.state != pairActive {
 		return nil // Goodbye answers it.
 	}
-	id := peerwire.DecodeIndex(s.track, request.Index)
+	id := peerwire.DecodeIndex(request.Index)
 	entry := p.cache.find(id)
-	if entry == nil || id.Track != s.track && !p.isSharedAudio(id.Track) {
+	if entry == nil || !s.canServeTrackLocked(id.Track, now) {
 		s.refuseNotHeldLocked(request.Index)
 		return nil
 	}
@@ -102,7 +102,9 @@ func (s *sink) enqueueRequestLocked(request *peerwire.Request, now time.Time) er
 }
 
 func (s *sink) refuseNotHeldLocked(index uint32) {
-	s.have.Set(index, false)
+	if id := peerwire.DecodeIndex(index); id.Track == s.track {
+		s.have.Set(id.Index, false)
+	}
 	s.sendLocked(&peerwire.NotHeld{Index: index})
 }
 
@@ -253,7 +255,7 @@ func (s *sink) sendChunk(conn Conn, current *transfer, timer *time.Timer) error 
 	p := s.peer
 	buffer := acquireChunkBuffer()
 	defer buffer.release()
-	_, found := p.cache.loadChunk(s.ctx, peerwire.DecodeIndex(s.track, current.index), buffer.getData(current.size))
+	_, found := p.cache.loadChunk(s.ctx, peerwire.DecodeIndex(current.index), buffer.getData(current.size))
 	for offset := 0; found && offset < current.size; {
 		size, endAt := s.reservePiece(current)
 		if err := s.flushUntil(conn, timer, endAt); err != nil {

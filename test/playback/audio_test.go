@@ -102,10 +102,10 @@ func testOtherTracksAreNotServed(t *testing.T, f *fixture) {
 	uploader.play(chunkCount-1, chunkCount)
 	for _, track := range []uint16{audioTrack, premiumAudioTrack, secondVideoTrack, manifest.MaxTracks} {
 		downloader := f.startRawDownloader(t, fmt.Sprint("account", track))
-		downloader.title, downloader.index = title, peerwire.EncodeIndex(videoTrack, manifest.ChunkID{Track: track})
+		downloader.title, downloader.index = title, peerwire.EncodeIndex(manifest.ChunkID{Track: track})
 		candidate := downloader.findUploader(uploader)
-		if served := downloader.requestUnpaidChunk(candidate, downloader.openChain(candidate)); served != (track == audioTrack) {
-			t.Errorf("track %d was served = %v, expected only track %d", track, served, audioTrack)
+		if served := downloader.requestUnpaidChunk(candidate, downloader.openChain(candidate)); served != (track == audioTrack || track == secondVideoTrack) {
+			t.Errorf("track %d was served = %v, expected only tracks %d and %d", track, served, audioTrack, secondVideoTrack)
 		}
 	}
 }

@@ -89,7 +89,7 @@ func (p *pair) handleMessage(ctx context.Context, message protocol.Message) erro
 	case *peerwire.Commitment:
 		p.population.commitmentCount.Add(1)
 	case *peerwire.Interest:
-		return p.sendMessage(&peerwire.Have{Start: message.Start, Bitmap: bytes.Repeat([]byte{0xff}, peerwire.MaxWindowLength/8)})
+		return p.sendMessage(&peerwire.Have{Track: message.Track, Start: message.Start, Bitmap: bytes.Repeat([]byte{0xff}, peerwire.MaxWindowLength/8)})
 	case *peerwire.Request:
 		return p.answerRequest(ctx, message.Index)
 	case *peerwire.FindNeighbours:
@@ -127,13 +127,13 @@ func (p *pair) answerRequest(ctx context.Context, index uint32) error {
 		return err
 	}
 	p.servedCount++
-	data := p.swarm.AppendChunk(nil, index)
+	data := p.swarm.AppendChunk(nil, peerwire.DecodeIndex(index).Index)
 	return p.sendMessage(&peerwire.Piece{Index: index, Size: uint32(len(data))}, data...)
 }
 
 // trickleChunk sends the chunk at index in pieces of one byte, one a second.
 func (p *pair) trickleChunk(ctx context.Context, index uint32) {
-	for offset, value := range p.swarm.AppendChunk(nil, index) {
+	for offset, value := range p.swarm.AppendChunk(nil, peerwire.DecodeIndex(index).Index) {
 		if p.sendMessage(&peerwire.Piece{Index: index, Offset: uint32(offset), Size: 1}, value) != nil || sleep.For(ctx, time.Second) != nil {
 			return
 		}

@@ -176,7 +176,7 @@ func (n *nonpayer) takeChunks(conn peer.Conn, payer *client.Payer, chunk *manife
 		for _, commitment := range payer.TakeCommitments() {
 			messages = protocol.AppendMessage(messages, 0, &peerwire.Commitment{Commitment: *commitment})
 		}
-		messages = protocol.AppendMessage(messages, 0, &peerwire.Request{Index: chunk.ID.Index, TimeoutMillis: uint16(nonpayerRequestTimeout.Milliseconds())})
+		messages = protocol.AppendMessage(messages, 0, &peerwire.Request{Index: peerwire.EncodeIndex(chunk.ID), TimeoutMillis: uint16(nonpayerRequestTimeout.Milliseconds())})
 		if _, err := conn.Write(messages); err != nil {
 			return err
 		}

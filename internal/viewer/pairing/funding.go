@@ -90,7 +90,7 @@ func (p *Planner) HandleFunding(pair *Pair, now time.Time) []*payword.Commitment
 		}
 		// The Payer would repeat its request for as long as the pair lasts.
 		if pair.Payer.FundedBytes() < payword.ChunkSize {
-			p.disconnect(pair)
+			p.Disconnect(pair)
 		}
 	}
 	return commitments

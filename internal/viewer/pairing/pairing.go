@@ -113,6 +113,7 @@ type Pair struct {
 	// hasPendingRequest is set while a request for introductions is unanswered.
 	hasPendingRequest bool
 	hasDelivered      bool
+	isMismatched      bool
 }
 
 // HasSlot reports whether the viewer downloads from the pair, or will once it connects.
@@ -127,4 +128,6 @@ func (p *Pair) isOverdue(now time.Time) bool {
 }
 
 // canRelay reports whether an offer through the pair is likely to be delivered.
-func (p *Pair) canRelay() bool { return p.relayBudget > 0 && p.failedRelayCount < maxFailedRelays }
+func (p *Pair) canRelay() bool {
+	return p.relayBudget > 0 && p.failedRelayCount < maxFailedRelays && !p.isMismatched
+}

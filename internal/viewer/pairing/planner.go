@@ -61,7 +61,7 @@ func (p *Planner) IsSearching(now time.Time) bool {
 // CountSlots returns the number of pairs that hold a slot, or are likely to soon.
 func (p *Planner) CountSlots(now time.Time) int { return p.countPairs(now).slots }
 
-// pairCounts leaves out overdue pairs, except in connecting.
+// pairCounts leaves out mismatched pairs, and overdue pairs except in connecting.
 type pairCounts struct {
 	slots, fundedSlots, connectingSlots, standby int
 	connected, connecting                        int
@@ -71,6 +71,9 @@ type pairCounts struct {
 
 func (p *Planner) countPairs(now time.Time) (counts pairCounts) {
 	for _, pair := range p.pairs {
+		if pair.isMismatched {
+			continue
+		}
 		if pair.isConnected {
 			counts.connected++
 		} else if counts.connecting++; pair.isOverdue(now) {
@@ -164,7 +167,7 @@ func (p *Planner) replaceConnectingSlot() bool {
 // rankStandby returns 0 for a pair that cannot take a slot.
 func (p *Planner) rankStandby(pair *Pair) int {
 	switch {
-	case pair.hasSlot || pair.SpareKbps == 0 || !pair.isConnected || pair.IsRelayed() && p.unusedPairCount >= maxUnusedPairs:
+	case pair.isMismatched, pair.hasSlot || pair.SpareKbps == 0 || !pair.isConnected || pair.IsRelayed() && p.unusedPairCount >= maxUnusedPairs:
 		return 0
 	case pair.isFunded:
 		return 2
@@ -293,18 +296,18 @@ func (p *Planner) deletePair(pair *Pair) bool {
 	return index >= 0
 }
 
-// disconnect gives up pair, which says nothing of churn.
-func (p *Planner) disconnect(pair *Pair) {
+// Disconnect gives up pair, which says nothing of churn.
+func (p *Planner) Disconnect(pair *Pair) {
 	if p.deletePair(pair) {
 		p.host.Disconnect(pair)
 	}
 }
 
-// Restart follows a seek or a change of track. It ends all pairs and forgets the candidates.
+// Restart follows a seek. It ends all pairs and forgets the candidates.
 // The next Update searches.
 func (p *Planner) Restart() {
 	for _, pair := range slices.Clone(p.pairs) {
-		p.disconnect(pair)
+		p.Disconnect(pair)
 	}
-	p.introductions, p.tracker, p.unusedPairCount = introductions{}, trackerSearch{}, 0
+	p.ForgetCandidates()
 }

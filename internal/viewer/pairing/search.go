@@ -41,7 +41,7 @@ func (t *trackerSearch) isPending(now time.Time) bool {
 func (p *Planner) search(now time.Time) {
 	t, chainCount := &p.tracker, 0
 	if t.searchedAt.IsZero() {
-		chainCount = min(p.demand.SlotCount, firstPairCount)
+		chainCount = min(p.demand.SlotCount-p.CountSlots(now), firstPairCount)
 	}
 	if now.Sub(t.shortageAt) > client.ExchangeInterval {
 		t.interval = 0

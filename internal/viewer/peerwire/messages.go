@@ -1,8 +1,8 @@
 // Package peerwire defines the messages between two viewers: the signalling
 // payloads that set up a pair, and the stream protocol on its connection.
 //
-// A pair has one downloader and one uploader, and concerns one track and its
-// alternate audio. Messages use the framing of package protocol, with request ID 0.
+// A pair has one downloader and one uploader, and concerns one title.
+// Messages use the framing of package protocol, with request ID 0.
 // Only Piece is followed by raw bytes. docs/swarm.md describes the exchange.
 package peerwire
 
@@ -41,9 +41,11 @@ const (
 	TypeGoodbye
 )
 
-// Interest subscribes to Have messages for Count chunks from index Start. It
-// replaces the previous subscription.
+// Interest subscribes to Have messages for Count chunks of Track from index Start. It replaces the
+// previous subscription. If that had another track, the uploader answers NotHeld to the requests
+// for that track that have not started.
 type Interest struct {
+	Track uint16
 	Start uint32
 	Count uint16
 }
@@ -53,6 +55,7 @@ func (*Interest) Type() protocol.Type { return TypeInterest }
 
 // Transcode implements protocol.Message.
 func (m *Interest) Transcode(c *codec.Codec) {
+	c.Uint16(&m.Track)
 	c.Uint32(&m.Start)
 	c.Uint16(&m.Count)
 }
@@ -60,6 +63,7 @@ func (m *Interest) Transcode(c *codec.Codec) {
 // Have lists the subscribed chunks that the uploader holds. It replaces the
 // previous Have.
 type Have struct {
+	Track uint16
 	Start uint32
 	// Bitmap has bit i%8 of byte i/8 set if chunk Start+i is held.
 	Bitmap []byte
@@ -70,6 +74,7 @@ func (*Have) Type() protocol.Type { return TypeHave }
 
 // Transcode implements protocol.Message.
 func (m *Have) Transcode(c *codec.Codec) {
+	c.Uint16(&m.Track)
 	c.Uint32(&m.Start)
 	c.Bytes("have bitmap", &m.Bitmap, MaxWindowLength/8)
 }

@@ -71,14 +71,18 @@ func (m *Status) HoldsNext(requester FindNeighbours) bool {
 }
 
 // FindNeighbours asks an uploader for those of its other neighbours that can upload to a
-// viewer that plays Position and lacks NextChunk.
-type FindNeighbours struct{ Position, NextChunk uint32 }
+// viewer that plays Position of Track and lacks NextChunk.
+type FindNeighbours struct {
+	Track               uint16
+	Position, NextChunk uint32
+}
 
 // Type implements protocol.Message.
 func (*FindNeighbours) Type() protocol.Type { return TypeFindNeighbours }
 
 // Transcode implements protocol.Message.
 func (m *FindNeighbours) Transcode(c *codec.Codec) {
+	c.Uint16(&m.Track)
 	c.Uint32(&m.Position)
 	c.Uint32(&m.NextChunk)
 }

@@ -15,23 +15,24 @@ import (
 )
 
 var exampleMessages = []protocol.Message{
-	&Interest{Start: 7, Count: 96},
+	&Interest{Track: 2, Start: 7, Count: 96},
 	&Request{Index: 9, TimeoutMillis: 1500},
 	&Commitment{payword.Commitment{Terms: payword.Terms{Length: 256, Price: 100, Class: payword.Cash}, Proof: make([]payword.Digest, 7)}},
 	&Token{client.Payment{Index: 3, Token: payword.Token{1}}},
 	&Settled{},
-	&Have{Start: 7, Bitmap: []byte{0b101}},
+	&Have{Track: 2, Start: 7, Bitmap: []byte{0b101}},
 	&Piece{Index: 9, Offset: 16384, Size: 100},
 	&NotHeld{Index: 9},
 	&Busy{Index: 9, DelayMillis: 800},
 	&Handle{Nonce: payword.Nonce{5}},
 	&Goodbye{},
 	&Status{Ticket: protocol.Ticket{ExpiresAt: 5}, Peer: 3, Position: 9, SpareKbps: 700},
-	&FindNeighbours{Position: 9, NextChunk: 20},
+	&FindNeighbours{Track: 2, Position: 9, NextChunk: 20},
 	&Neighbours{Statuses: []Status{{Position: 30}, {Track: 1}}},
 	&SealedOffer{Receiver: protocol.PeerKey{4}, Envelope: new(SharedKey).Seal(&Offer{Payload: make([]byte, protocol.MaxSignalSize)})},
 	&SealedAnswer{OfferID: Nonce{6}, Envelope: new(SharedKey).Seal(&Answer{Payload: make([]byte, protocol.MaxSignalSize)})},
 	&Echo{RequestID: 77},
+	&ReleaseSlot{},
 }
 
 func encodeExamples() (stream []byte) {

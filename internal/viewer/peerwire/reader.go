@@ -72,5 +72,6 @@ var messageConstructors = [...]func() protocol.Message{
 	TypeNeighbours:     func() protocol.Message { return new(Neighbours) },
 	TypeSealedOffer:    func() protocol.Message { return new(SealedOffer) },
 	TypeSealedAnswer:   func() protocol.Message { return new(SealedAnswer) },
+	TypeReleaseSlot:    func() protocol.Message { return new(ReleaseSlot) },
 	TypeEcho:           func() protocol.Message { return new(Echo) },
 }
