@@ -1,6 +1,10 @@
 package protocol
 
-import "github.com/novellastream/chunkpay/internal/base/codec"
+import (
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/codec"
+)
 
 // Types of the messages of a join, which a gateway handles itself. Type 13 is retired.
 const (
@@ -10,6 +14,9 @@ const (
 
 // MaxChainsPerJoin is the limit on the chains of a Join.
 const MaxChainsPerJoin = 4
+
+// MaxPairingDelay is the limit on Joined.PairingDelay.
+const MaxPairingDelay = 55 * time.Second
 
 // Join is a FindPeers and an Open in one exchange, for a viewer that starts to play or has
 // sought. The gateway chooses the payees among the candidates.
@@ -48,6 +55,13 @@ type Joined struct {
 	// Payees and Opened.Results describe the first chains of the Join. The others got no payee.
 	Payees []PeerID
 	Opened Opened
+	// PairingDelayMillis is the time for which the viewer offers no pair, during a surge of joiners. It is in the extension.
+	PairingDelayMillis uint16
+}
+
+// PairingDelay returns PairingDelayMillis as a duration.
+func (m *Joined) PairingDelay() time.Duration {
+	return time.Duration(m.PairingDelayMillis) * time.Millisecond
 }
 
 // Type implements Message.

@@ -54,4 +54,15 @@ func (m *FindSeedRange) TranscodeExtension(c *codec.Codec) {
 }
 
 // TranscodeExtension implements ExtendedMessage.
-func (m *Joined) TranscodeExtension(c *codec.Codec) { m.Peers.TranscodeExtension(c) }
+func (m *Joined) TranscodeExtension(c *codec.Codec) {
+	if !c.Decoding() && m.PairingDelayMillis > 0 {
+		m.Peers.transcodeRoutes(c) // A later field needs the routes, even if they are empty.
+	} else {
+		m.Peers.TranscodeExtension(c)
+	}
+	if !c.HasSuffix(m.PairingDelayMillis > 0) {
+		m.PairingDelayMillis = 0
+		return
+	}
+	c.Uint16(&m.PairingDelayMillis)
+}

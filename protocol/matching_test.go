@@ -13,6 +13,8 @@ func TestMatchingFieldsTravelInTheExtension(t *testing.T) {
 		{&Announce{Title: "finale", Reachability: reachability, ReclaimableKbps: 900}, &Announce{Title: "finale"}},
 		{&Peers{routed}, &Peers{plain}},
 		{&Joined{Peers: Peers{routed}}, &Joined{Peers: Peers{plain}}},
+		{&Joined{Peers: Peers{routed}, PairingDelayMillis: 9}, &Joined{Peers: Peers{plain}}},
+		{&Joined{Peers: Peers{plain}, PairingDelayMillis: 9}, &Joined{Peers: Peers{plain}}},
 		{&FindSeedRange{SpareKbps: 1, Reachability: reachability}, &FindSeedRange{SpareKbps: 1}},
 	} {
 		// The second decoding reuses the value, so it must also clear the fields.
