@@ -92,13 +92,17 @@ func (c *Client) collectWalletContents() walletContents {
 
 // findDeadline returns when runDueWork next has work, or zero.
 func (c *Client) findDeadline(now time.Time) time.Time {
-	return findEarliest(c.connection.findDeadline(now), c.earner.findDeadline(), c.earner.findBrokenPairDeadline(), c.wallet.findDeadline())
+	return findEarliest(
+		c.connection.findDeadline(now), c.earner.findDeadline(), c.earner.findBrokenPairDeadline(),
+		c.wallet.findDeadline(), c.swarm.findHeldReplyDeadline(),
+	)
 }
 
 func (c *Client) runDueWork(now time.Time) {
 	c.earner.rotateHandles(now)
 	c.earner.finalizeBrokenPairs(now)
 	c.wallet.startDueSave(now)
+	c.swarm.deliverHeldReply(now)
 	c.connection.checkLink(now)
 	c.connection.sendDueFrame(now)
 }

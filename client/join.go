@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/viewer/timing"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -23,7 +24,8 @@ type joinState struct {
 
 // FindAndFundPeers is FindPeers, and also opens a chain for each of the best chainCount (at
 // most 4) candidates, one round trip sooner than Offer could. An Offer to such a candidate
-// within 10 s takes its chain over, and the other chains are released.
+// within 10 s takes its chain over, and the other chains are released. During a surge of joiners,
+// the chains open at once, but Handlers.Peers and those 10 s follow up to 55 s later.
 func (c *Client) FindAndFundPeers(count, chainCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -31,6 +33,7 @@ func (c *Client) FindAndFundPeers(count, chainCount int) {
 	if join := &c.opener.join; count <= 0 || chainCount <= 0 {
 		c.swarm.findPeers(count, now)
 	} else if !join.isPending {
+		c.swarm.heldReply = nil
 		join.dueAt, join.isPending = c.pairing.postpone(now), true
 		join.candidateCount, join.chainCount = min(count, protocol.MaxPeersPerReply), min(chainCount, protocol.MaxChainsPerJoin)
 	}
@@ -67,8 +70,8 @@ func (o *opener) startJoin(now time.Time) {
 	o.env.requests.startRequest(now, request, reply, func(timing Timing, refusal *Error) { o.completeJoin(orders, reply, timing, refusal) })
 }
 
-func (o *opener) completeJoin(orders []chainOrder, reply *protocol.Joined, timing Timing, refusal *Error) {
-	now, release := timing.DoneAt, o.release
+func (o *opener) completeJoin(orders []chainOrder, reply *protocol.Joined, requestTiming Timing, refusal *Error) {
+	now, release := requestTiming.DoneAt, o.release
 	isUsable := release != nil && !reply.Recovered
 	o.join.isPending = false
 	if refusal == nil && (len(reply.Payees) > len(orders) || len(reply.Payees) != len(reply.Opened.Results)) {
@@ -81,6 +84,7 @@ func (o *opener) completeJoin(orders []chainOrder, reply *protocol.Joined, timin
 		o.swarm.findPeers(o.join.candidateCount, now)
 		return
 	}
+	o.env.applyEvent(timing.Joined{PairingDelay: reply.PairingDelay()}, now)
 	orders = orders[:len(reply.Payees)]
 	for index, result := range reply.Opened.Results {
 		order := &orders[index]
@@ -91,16 +95,33 @@ func (o *opener) completeJoin(orders []chainOrder, reply *protocol.Joined, timin
 			if earlierIndex := o.join.findUnadopted(Candidate{Handle: order.payee}); earlierIndex >= 0 {
 				o.join.unadopted[earlierIndex].close(now, false)
 			}
-			o.join.unadopted, o.join.abandonAt = append(o.join.unadopted, order.payer), now.Add(adoptionTimeout)
+			o.join.unadopted, o.join.abandonAt = append(o.join.unadopted, order.payer), o.env.times.PairingAt().Add(adoptionTimeout)
 		} else {
 			order.payer.close(now, false)
 		}
 	}
-	o.completeOpen(orders, &reply.Opened, timing, nil)
+	o.completeOpen(orders, &reply.Opened, requestTiming, nil)
 	if reply.Recovered && release != nil && len(orders) > 0 {
 		o.releaseRecovered(release, now)
 	}
-	queueCallback(o.env, o.env.config.Handlers.Peers, reply.Peers.Candidates)
+	o.swarm.heldReply = &reply.Peers
+	o.swarm.deliverHeldReply(now)
+}
+
+// findHeldReplyDeadline returns when deliverHeldReply has work, or zero.
+func (s *swarm) findHeldReplyDeadline() time.Time {
+	if s.heldReply == nil {
+		return time.Time{}
+	}
+	return s.env.times.PairingAt()
+}
+
+// deliverHeldReply passes the candidates of a Join to the application, once the delay in its reply has ended.
+func (s *swarm) deliverHeldReply(now time.Time) {
+	if isDue(s.findHeldReplyDeadline(), now) {
+		queueCallback(s.env, s.env.config.Handlers.Peers, s.heldReply.Candidates)
+		s.heldReply = nil
+	}
 }
 
 // releaseRecovered sends release, the repeat of a Join whose chains were opened for an earlier connection. Their

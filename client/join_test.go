@@ -1,6 +1,7 @@
 package client
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,6 +37,31 @@ func TestSearchFundsTheFirstHoldersAndReleasesThoseWithoutAnOffer(t *testing.T) 
 		testutil.RequireEqual(t, "payee", payer.TakeCommitments()[0].Terms.Payee, holders[1].Handle)
 		advanceTime(ExchangeInterval + 2*time.Minute)
 		testutil.RequireEqual(t, "escrow after the release", f.readBalance("joiner").Escrow, 256*testPrice)
+	})
+}
+
+func TestSurgeDelaysTheCandidatesButNotTheCommitment(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		holder := f.buildCandidate(f.startClient("holder"))
+		holder.HoldsNext = true
+		f.Update(func() { f.Candidates, f.PairingDelayMillis = []Candidate{holder}, 30_000 })
+		var replyCount, openCount atomic.Int32
+		joiner := f.startClient("joiner", func(config *Config) {
+			config.Handlers.Peers = func([]Candidate) { replyCount.Add(1) }
+			config.Observer.Open = func(OpenEvent) { openCount.Add(1) }
+		})
+		joiner.FindAndFundPeers(12, 3)
+		completeExchange()
+		testutil.RequireEqual(t, "commitments", openCount.Load(), 1)
+		f.takeFrames("joiner")
+		joiner.FindPeers(12)
+		advanceTime(29 * time.Second)
+		f.requireFrames("joiner")
+		testutil.RequireEqual(t, "replies during the delay", replyCount.Load(), 0)
+		requireBalanceRead(t, joiner) // This frame would release a chain that had timed out.
+		advanceTime(time.Second)
+		testutil.RequireEqual(t, "replies", replyCount.Load(), 1)
+		testutil.RequireEqual(t, "IsFunded", joiner.IsFunded(holder), true)
 	})
 }
 

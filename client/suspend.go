@@ -39,7 +39,7 @@ func (c *Client) Resume() {
 // closePairs refuses new pairs, ends the current ones and makes all redemptions due.
 // With abandoned, the payees may not have received the last commitments and tokens.
 func (c *Client) closePairs(now time.Time, abandoned bool) {
-	c.closing = true
+	c.closing, c.swarm.heldReply = true, nil
 	c.opener.closePayers(now, abandoned)
 	c.earner.closePayees(now)
 	c.retireHandles(now)

@@ -26,6 +26,8 @@ type swarm struct {
 	// announceDeadline is zero if the change only accompanies other messages.
 	announceDeadline time.Time
 	findingPeers     bool
+	// heldReply is nil, except while the candidates of a Join wait for their pairing time. Other searches share it.
+	heldReply *protocol.Peers
 	// deferredCandidateCount is the argument of FindPeersLater, or 0.
 	deferredCandidateCount int
 	// deferredRequests start other requests that wait for a frame.
@@ -131,7 +133,7 @@ func (c *Client) FindPeersLater(count int) {
 }
 
 func (s *swarm) findPeers(count int, now time.Time) {
-	if count <= 0 || s.findingPeers {
+	if count <= 0 || s.findingPeers || s.heldReply != nil {
 		return
 	}
 	s.findingPeers = true

@@ -49,6 +49,8 @@ type Service struct {
 	ChainPrice uint32
 	// Candidates, if set, is the reply to FindPeers.
 	Candidates []protocol.Candidate
+	// PairingDelayMillis is that of each Joined.
+	PairingDelayMillis uint16
 	// Tracker, if set, receives the announcements and replaces Candidates at each search.
 	Tracker *tracker.Tracker
 	// DialDelays holds the duration of a dial to each address, and ReplyDelay that of a request.
@@ -425,7 +427,7 @@ func (c *Conn) applyJoin(join *protocol.Join) protocol.Message {
 	s, open, isFirst := c.service, &join.Open, false
 	reply := s.applyOnce(open.Session, open.Sequence, protocol.AppendMessage(nil, 0, open), func() protocol.Message {
 		isFirst = true
-		joined := &protocol.Joined{Peers: protocol.Peers{Candidates: s.Candidates}}
+		joined := &protocol.Joined{Peers: protocol.Peers{Candidates: s.Candidates}, PairingDelayMillis: s.PairingDelayMillis}
 		for _, candidate := range s.Candidates {
 			if candidate.HoldsNext && len(joined.Payees) < len(open.Chains) {
 				open.Chains[len(joined.Payees)].Payee, joined.Payees = candidate.Handle, append(joined.Payees, candidate.Peer)

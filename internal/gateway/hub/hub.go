@@ -85,6 +85,7 @@ type Hub struct {
 	searches     searcher
 	signals      signalRelay
 	joins        joinTable
+	surge        surgePacer
 	releases     releaser
 	tickets      ticketIssuer
 	sweeper      sweeper
@@ -134,6 +135,7 @@ func (h *Hub) Update(change func()) {
 func (h *Hub) addViewer(v *viewer, connection link) {
 	*v = viewer{link: connection, connectedAt: h.now, lastReceivedAt: h.now, lastSentAt: h.now}
 	h.viewers.addViewer(v)
+	h.surge.recordArrival(h.now)
 	if h.closed {
 		h.removeViewer(v, causeShutdown)
 	}
@@ -152,6 +154,7 @@ func (h *Hub) removeViewer(v *viewer, cause CloseCause) {
 	h.outbox.releaseOutput(v)
 	h.swarms.leaveSwarm(v)
 	h.viewers.removeViewer(v)
+	h.surge.recordDeparture(v.connectedAt, h.now)
 	h.prober.cancelProbe(v)
 	if v.account != nil {
 		h.Accounts.RemoveConnection(v.account)

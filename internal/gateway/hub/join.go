@@ -163,7 +163,23 @@ func (t *joinTable) handleJoinOpened(reply protocol.RawMessage) {
 	if j.request.Release && isRecovered {
 		t.hub.releases.releaseRecovered(j.peer, assigned.Opened.Results)
 	}
-	t.answerJoin(j, &protocol.Joined{Peers: j.peers, Recovered: isRecovered, Payees: assigned.Payees, Opened: assigned.Opened})
+	t.answerJoin(j, &protocol.Joined{
+		Peers: j.peers, Recovered: isRecovered, Payees: assigned.Payees, Opened: assigned.Opened,
+		PairingDelayMillis: uint16(t.takePairingDelay(j).Milliseconds()),
+	})
+}
+
+// takePairingDelay returns how long the viewer of j waits before it pairs. Only the first join of a new viewer waits.
+func (t *joinTable) takePairingDelay(j *join) time.Duration {
+	h := t.hub
+	if j.state == joinReleasing || !j.request.Open.Urgent || h.now-h.viewers.findViewer(j.peer).connectedAt > maxJoinerAge {
+		return 0
+	}
+	delay := h.surge.takePairingDelay(h.CountViewers(), h.now)
+	if delay > 0 {
+		h.Metrics.DelayedJoins.Inc()
+	}
+	return delay
 }
 
 // failJoin ends j in any state, unless the gateway has to retry for a viewer that has left.

@@ -30,6 +30,7 @@ type Metrics struct {
 	factory promauto.Factory
 
 	ReceivedFrames, SentFrames, Candidates prometheus.Counter
+	DelayedJoins                           prometheus.Counter
 	RefusedConnections                     prometheus.Counter
 	FullHandshakes, ResumedHandshakes      prometheus.Counter
 	Messages                               [256]prometheus.Counter
@@ -57,6 +58,7 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 	m.ReceivedFrames, m.SentFrames = frames.WithLabelValues("received"), frames.WithLabelValues("sent")
 	handshakes := newVector("handshakes_total", "kind", "TLS handshakes of WebSocket connections.")
 	m.FullHandshakes, m.ResumedHandshakes = handshakes.WithLabelValues("full"), handshakes.WithLabelValues("resumed")
+	m.DelayedJoins = newCounter("delayed_joins_total", "Joiners that were told to pair later, because of a surge.")
 	m.Candidates = newCounter("candidates_total", "Uploaders returned by the tracker.")
 	m.RefusedConnections = newCounter("refused_connections_total", "Connections closed before their handshake, at the connection limit or in overload.")
 	m.refusals = newVector("refusals_total", "code", "Error messages sent to viewers.")

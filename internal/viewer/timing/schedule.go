@@ -39,6 +39,8 @@ type Schedule struct {
 	retries    retryState
 	// reconnectAt is the earliest dial for background work.
 	reconnectAt time.Time
+	// pairingAt ends the delay that the reply to the last join has named.
+	pairingAt time.Time
 }
 
 // NewSchedule returns the schedule of a viewer that has sent nothing. Viewers need different seeds.
