@@ -17,6 +17,14 @@ func (c *Client) EndPairs() {
 	c.schedule(now)
 }
 
+// FindDepartureTime returns the time, at most 55 s from now, at which Close needs no frame beyond the periodic
+// one. A viewer that has stopped watching may upload until then, which spreads the exits of an audience.
+func (c *Client) FindDepartureTime() time.Time {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.times.FindDepartureTime(c.redeemer.findDeadline(), c.connection.isLoggedIn(), time.Now())
+}
+
 // RenewLogin calls Config.Login again, and logs in with the new token on the same connection.
 func (c *Client) RenewLogin() {
 	c.mutex.Lock()

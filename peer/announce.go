@@ -42,10 +42,13 @@ type announcer struct {
 	// A lead over that schedule of more than leadLimit is worth a frame.
 	playbackStart time.Time
 	leadLimit     time.Duration
+	// isLeaving is set from Linger until playback resumes. No announcement is worth a frame meanwhile.
+	isLeaving bool
 }
 
 // announceLocked tells the tracker of a change that affects its matching.
 func (a *announcer) announceLocked(now time.Time) {
+	a.isLeaving = a.isLeaving && !a.env.window.isPlaying(now)
 	if !a.env.canShareLocked() {
 		if a.announced.Title != "" {
 			a.announced, a.announcedAt = client.Announce{}, time.Time{}
@@ -85,7 +88,8 @@ func (a *announcer) announceLocked(now time.Time) {
 	// Capacity that has become free is worth a frame if upload may be scarce, which a Peer rules
 	// out while other viewers keep its own buffer filled. Other changes wait for the periodic frame.
 	isSupplied := a.env.window.isPlaying(now) && now.Sub(a.origin.fetchedAt) > maxAnnounceInterval
-	if hasUnknownLead || changed && spareKbps > previous && spareKbps >= urgentSpareKbps && !isSupplied {
+	isUrgent := hasUnknownLead || changed && spareKbps > previous && spareKbps >= urgentSpareKbps && !isSupplied
+	if isUrgent && !a.isLeaving {
 		a.env.client.FlushAnnounce()
 	}
 }

@@ -46,14 +46,19 @@ func (p *Peer) ServeFrom(id manifest.ChunkID) {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	now := time.Now()
-	p.window.stopAt(id, &p.title.Tracks()[id.Track])
-	p.origin.cancelPrefetchLocked()
-	p.restartPairingLocked()
-	p.announcer.announceLocked(now)
+	p.announcer.isLeaving = false
+	p.stopDownloadsLocked(id)
+	p.announcer.announceLocked(time.Now())
 	if p.client != nil {
 		p.client.FlushAnnounce()
 	}
+}
+
+// stopDownloadsLocked ends the read-ahead and all sources, and leaves the cursor at id.
+func (p *Peer) stopDownloadsLocked(id manifest.ChunkID) {
+	p.window.stopAt(id, &p.title.Tracks()[id.Track])
+	p.origin.cancelPrefetchLocked()
+	p.restartPairingLocked()
 }
 
 // stopAt empties the window, with the cursor at id.

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/load/harness"
 	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/schedule"
@@ -56,7 +57,12 @@ type viewer struct {
 	rank      int
 	spareKbps uint32
 	// isComplete is the last result of planner.Update.
-	isComplete, isConnected, isStopped bool
+	isComplete bool
+	// isOnline is set by a login, and cleared only by a disconnect event. A client that delays its
+	// reconnection after the loss of a gateway thus still owes the workload its pairs and payments.
+	isOnline bool
+	// isLingering is set once the viewer only uploads.
+	isLingering, isStopped bool
 
 	// position is the chunk that was playing at positionAt.
 	position   uint32
@@ -123,7 +129,7 @@ func startViewer(d *driver, loop *eventLoop, session *harness.Session) (*viewer,
 	cryptorand.Read(configuration.PeerKey[:]) // Nothing is sealed, so the key needs no private half.
 	configuration.Handlers = client.Handlers{
 		Connected:     func(welcome client.Welcome) { v.post(func(now time.Time) { v.handleConnected(welcome, now) }) },
-		Disconnected:  func(error) { v.post(func(time.Time) { v.isConnected = false }) },
+		Disconnected:  func(error) { v.post(func(time.Time) { v.isOnline = !session.IsCutOff() }) },
 		Ticket:        func(ticket *client.Ticket) { v.post(func(now time.Time) { v.handleTicket(ticket, now) }) },
 		Peers:         func(candidates []client.Candidate) { v.post(func(now time.Time) { v.handlePeers(candidates, now) }) },
 		Signal:        v.receiveSignal,
@@ -148,7 +154,7 @@ func (v *viewer) isNonpayer() bool { return v.unpaidDownloadLimiter != nil }
 
 // countsAsLoad reports whether the workload asks for the viewer's payments and pairs.
 func (v *viewer) countsAsLoad() bool {
-	return v.isFunded && !v.isNonpayer() && v.isConnected && !v.isStopped
+	return v.isFunded && !v.isNonpayer() && v.isOnline && !v.isLingering && !v.isStopped
 }
 
 // announce also reports the playback since the last call, as the shipped peer does.
@@ -156,7 +162,7 @@ func (v *viewer) announce(now time.Time) {
 	if v.swarmName == "" {
 		return
 	}
-	if !v.announcedAt.IsZero() {
+	if !v.announcedAt.IsZero() && !v.isLingering {
 		elapsed := now.Sub(v.announcedAt)
 		playedKiB := elapsed.Seconds() * workload.ChunksPerSecond * payword.ChunkSize / 1024
 		peerKiB := playedKiB * v.driver.Workload.Peering.PeerShare
@@ -196,7 +202,7 @@ func (v *viewer) post(event func(now time.Time)) {
 }
 
 func (v *viewer) handleConnected(welcome client.Welcome, now time.Time) {
-	v.account, v.isConnected = welcome.Account, true
+	v.account, v.isOnline = welcome.Account, true
 	v.addToUploaders()
 	v.planner.ResetSearch()
 	v.countDueSlots(now)
@@ -233,6 +239,9 @@ func (v *viewer) handleNewHandle(handle payword.Handle) {
 // getDemand requires every slot, as the shipped peer does while its buffer is low, because
 // the workload fixes the number of pairs.
 func (v *viewer) getDemand() pairing.Demand {
+	if v.isLingering {
+		return pairing.Demand{}
+	}
 	slotCount := v.driver.Workload.Peering.UploadersPerViewer
 	return pairing.Demand{SlotCount: slotCount, RequiredSlotCount: slotCount}
 }
@@ -354,6 +363,18 @@ func (v *viewer) leaveSwarm(isAbrupt bool, now time.Time) {
 	for _, upload := range slices.Clone(v.uploads) {
 		upload.close(now, isAbrupt)
 	}
+}
+
+// Linger is peer.Peer.Linger, which returns at once for a viewer that does not upload.
+func (v *viewer) Linger(ctx context.Context) {
+	if v.spareKbps == 0 {
+		return
+	}
+	v.loop.call(func(time.Time) {
+		v.isLingering = true
+		v.planner.Restart()
+	})
+	_ = sleep.Until(ctx, v.client.FindDepartureTime()) // The viewer leaves in either case.
 }
 
 func (v *viewer) Leave(ctx context.Context) error {

@@ -97,6 +97,8 @@ type Viewer interface {
 	// SwitchTitle ends the current title as a page does, and plays title from its start with the same client.
 	// It does not block. The result waits until the earlier title's tokens are redeemed, or ctx ends.
 	SwitchTitle(ctx context.Context, title int32) (waitRedeemed func() error)
+	// Linger stops playback, and returns when the shipped peer would stop uploading, or when ctx ends. Leave follows.
+	Linger(context.Context)
 	// Leave ends the session and closes the client, which redeems what it holds.
 	Leave(context.Context) error
 	// Abort ends the session at once, with no message.
@@ -124,6 +126,8 @@ type Session struct {
 	// Client is complete but for Handlers. Its Observer feeds the Recorder and the
 	// Book, and its Dialer is a *client.TLSDialer.
 	Client client.Config
+	// IsCutOff reports whether a disconnect event of the workload keeps the session from its gateway.
+	IsCutOff func() bool
 	// AddPendingRedemptions reports, before Leave returns, what the session's further
 	// clients have left in their wallets.
 	AddPendingRedemptions func(count int)

@@ -141,7 +141,7 @@ func (g *generator) run(ctx context.Context, start time.Time, reportSecond func(
 	tasks.Go(func() { g.sampleSegments(ctx, start) })
 	tasks.Go(func() { g.recordUploaderPayments(runContext) })
 	tasks.Go(func() { g.runCheaters(runContext, start) })
-	if err := g.playActions(drainContext, start); err != nil {
+	if err := g.playActions(drainContext, runContext, start); err != nil {
 		return err
 	}
 	<-runContext.Done()
@@ -174,7 +174,8 @@ func (g *generator) markMeasured(start time.Time) {
 	}
 }
 
-func (g *generator) playActions(ctx context.Context, start time.Time) error {
+// playActions plays the schedule. runContext ends with the workload, and ctx after the drain.
+func (g *generator) playActions(ctx, runContext context.Context, start time.Time) error {
 	for _, action := range g.Part.Actions {
 		if action.Kind.IsInitial() {
 			continue
@@ -204,7 +205,13 @@ func (g *generator) playActions(ctx context.Context, start time.Time) error {
 		case schedule.Leave:
 			leaving := slot.Swap(nil)
 			leaving.account.wallet = nil
-			g.exits.Go(func() { leaving.leave(ctx) })
+			g.exits.Go(func() {
+				// Half of the orderly exits close at once, as a closed tab does.
+				if leaving.account.Index%2 == 0 {
+					leaving.viewer.Linger(runContext)
+				}
+				leaving.leave(ctx)
+			})
 		default:
 			if _, err := g.startSession(action, dueAt); err != nil {
 				return fmt.Errorf("start viewer %d: %w", g.accounts[action.Viewer].Index, err)

@@ -118,6 +118,7 @@ func (g *generator) newSession(action schedule.Action, dueAt time.Time) (*sessio
 		Viewer: a.Viewer, Upload: g.Workload.UploadClasses[a.Class], Swarm: g.getSwarmName(a.Title),
 		Position: action.Position, Played: action.For, Kind: action.Kind, DueAt: dueAt, IsFunded: a.isFunded,
 		SwitchesTitle: a.switchesTitle, Client: configuration,
+		IsCutOff:              s.isCutOff,
 		AddPendingRedemptions: func(count int) { s.otherPendingCount += count },
 	}
 }
@@ -182,6 +183,11 @@ func (s *session) disconnect(ctx context.Context, reconnectAt time.Time) {
 			s.generator.Recorder.AddSample(reconnectAt, measure.ReconnectLatency, time.Since(reconnectAt))
 		}
 	})
+}
+
+func (s *session) isCutOff() bool {
+	reconnectAt := s.reconnectAt.Load()
+	return reconnectAt != nil && time.Now().Before(*reconnectAt)
 }
 
 func (s *session) recordLatency(distribution measure.Distribution, dueAt, doneAt time.Time) {

@@ -27,6 +27,18 @@ func (p *page) Client() *client.Client { return p.client }
 
 func (p *page) Seek(position uint32) { p.waitForViewer().seek(position) }
 
+// Linger has no effect on a device that stays online for longer anyway.
+func (p *page) Linger(ctx context.Context) {
+	v := p.waitForViewer()
+	if v.session.Linger > 0 {
+		return
+	}
+	v.stopPlayback()
+	v.recordPlayback(false)
+	v.isLingering.Store(true)
+	v.peer.Linger(ctx)
+}
+
 func (p *page) Leave(ctx context.Context) error { return p.waitForViewer().leave(ctx) }
 
 func (p *page) Abort() {

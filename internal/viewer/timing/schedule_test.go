@@ -110,6 +110,32 @@ func TestReconnection(t *testing.T) {
 	})
 }
 
+func TestDeparture(t *testing.T) {
+	findDeparture := func(redeemSeconds float64, isConnected bool) func(*Schedule) time.Time {
+		return func(s *Schedule) time.Time {
+			return s.FindDepartureTime(toTime(redeemSeconds), isConnected, toTime(10))
+		}
+	}
+	sent := step{0, FrameSent{}}
+	runScheduleCases(t, []scheduleCase{
+		{"leaver precedes its periodic frame", []step{sent}, findDeparture(none, true), 54, 54},
+		{"earlier redemption is the last frame", []step{sent}, findDeparture(30, true), 29, 29},
+		{"later redemption does not wait", []step{sent}, findDeparture(60, true), 54, 54},
+		{"overdue frame ends the wait", []step{sent}, findDeparture(5, true), 10, 10},
+		{"viewer that never logged in leaves at once", nil, findDeparture(none, false), 10, 10},
+		{"viewer without a connection waits for its dial", []step{sent, {11, LinkLost{}}}, findDeparture(5, false), 10, 65},
+	})
+}
+
+func TestPairingTime(t *testing.T) {
+	query := (*Schedule).PairingAt
+	runScheduleCases(t, []scheduleCase{
+		{"gateway names the time", []step{{1, Joined{20 * time.Second}}}, query, 21, 21},
+		{"delay has a limit", []step{{1, Joined{time.Hour}}}, query, 56, 56},
+		{"later join ends the delay", []step{{1, Joined{20 * time.Second}}, {5, Joined{}}}, query, 5, 5},
+	})
+}
+
 func TestFindFailoverTime(t *testing.T) {
 	for _, testCase := range []struct {
 		name                                       string
