@@ -44,6 +44,8 @@ var ErrLocked = errors.New("another process is updating the archive")
 type manifest struct {
 	ClusterID  string `json:"cluster_id"`
 	ShardCount uint16 `json:"shard_count"`
+	// ID is empty until the archive is mirrored.
+	ID string `json:"id,omitempty"`
 	// HasInventories is false until every shard has its inventory and catalog.
 	HasInventories bool `json:"has_inventories"`
 	// PredatesRetention marks an archive of format version 1, whose owner was told

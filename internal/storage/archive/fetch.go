@@ -50,6 +50,8 @@ type shardFetcher struct {
 	mutex sync.Mutex
 	// notesEnd is the position up to which this process has fetched recent notes, or nil.
 	notesEnd *ledger.Position
+	// observeNotes, which mutex guards too, is the argument of [Writer.ObserveRecentNotes], or nil.
+	observeNotes func(FileInfo, []byte)
 	// currentAsOf is the start of the last successful fetch, in Unix nanoseconds.
 	currentAsOf atomic.Int64
 	// refusal is set from a refused snapshot until the next successful fetch. It can be read while the disk hangs.

@@ -25,9 +25,18 @@ func (w *Writer) measureLag() (lag time.Duration) {
 	return lag
 }
 
-// NewMonitoringHandler returns the handler of /metrics, /healthz and /readyz.
-func (w *Writer) NewMonitoringHandler() http.Handler {
+// Monitored is a part of the backup, such as a mirror, that has its own metrics and readiness.
+type Monitored interface {
+	ListCollectors() []prometheus.Collector
+	CheckReadiness() error
+}
+
+// NewMonitoringHandler returns the handler of /metrics, /healthz and /readyz, which also covers parts.
+func (w *Writer) NewMonitoringHandler(parts ...Monitored) http.Handler {
 	registry := prometheus.NewRegistry()
+	for _, part := range parts {
+		registry.MustRegister(part.ListCollectors()...)
+	}
 	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "chunkpay_archive_lag_seconds", Help: "Every entry that was committed this long ago is archived."},
 		func() float64 { return w.measureLag().Seconds() }))
@@ -60,6 +69,11 @@ func (w *Writer) NewMonitoringHandler() http.Handler {
 		for _, shard := range w.shards {
 			if end, _ := shard.entries.findEnd(); shard.fetcher.historyTimeline.Load() < end.Timeline {
 				return "", fmt.Errorf("the history of the last gap of shard %d has not been fetched yet", shard.id)
+			}
+		}
+		for _, part := range parts {
+			if err := part.CheckReadiness(); err != nil {
+				return "", err
 			}
 		}
 		return "ok", nil

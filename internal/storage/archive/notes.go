@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"iter"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"time"
@@ -142,7 +143,7 @@ func (s *shardFetcher) fetchRecentNotes(ctx context.Context, source Source, end 
 		segment, records, err := history.DecodeFile(data)
 		records = slices.DeleteFunc(records, func(record history.Record) bool { return !slices.ContainsFunc(record.Items, mayHaveNote) })
 		if err == nil && len(records) > 0 {
-			err = s.notes.recentNotes.Write(segment, records, nil)
+			err = s.writeRecentNotes(segment, records)
 		}
 		// If its disks were replaced since the entries were read, the shard may end before current.
 		if err != nil || segment.End.EntryCount <= s.notesEnd.EntryCount {
@@ -151,6 +152,15 @@ func (s *shardFetcher) fetchRecentNotes(ctx context.Context, source Source, end 
 		s.notesEnd = &segment.End
 	}
 	return nil
+}
+
+func (s *shardFetcher) writeRecentNotes(segment history.Segment, records []history.Record) error {
+	if s.observeNotes != nil {
+		content := history.EncodeFile(segment, records)
+		name := path.Join(fmt.Sprintf(shardNameFormat, s.id), recentNotesName, segment.FormatName())
+		s.observeNotes(FileInfo{Path: name, Size: int64(len(content)), ModTime: time.Now()}, content)
+	}
+	return s.notes.recentNotes.Write(segment, records, nil)
 }
 
 // deleteRecentNotes is called once the other files have the notes up to position. A file that

@@ -8,7 +8,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/storage/references"
 )
 
-const historyDirectoryName = "history"
+const historyDirectoryName, recentNotesName = "history", "recent-notes"
 
 // shardDirectory identifies the directory of one shard. It never changes.
 type shardDirectory struct {
@@ -41,7 +41,7 @@ func newShardArchive(archiveDirectory string, id uint16, content *manifest) *sha
 	s.history = &historyStore{shardDirectory: shard, store: newStore(historyDirectoryName), summaries: &summaryStore{shard}}
 	s.notes = &noteStore{
 		shardDirectory: shard, history: s.history, entries: s.entries,
-		recentNotes: newStore("recent-notes"), discardedNotes: newStore("discarded-notes"),
+		recentNotes: newStore(recentNotesName), discardedNotes: newStore("discarded-notes"),
 	}
 	s.spills = &spillStore{shard: id, Store: references.Store{Directory: filepath.Join(directory, "references")}}
 	s.fetcher = &shardFetcher{shardDirectory: shard, entries: s.entries, notes: s.notes}

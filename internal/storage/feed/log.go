@@ -14,11 +14,14 @@ import (
 	"github.com/novellastream/chunkpay/internal/ledger"
 )
 
+// SegmentSuffix ends the name of each file of a Log.
+const SegmentSuffix = ".entries"
+
 const (
 	segmentMagicPrefix = "chunkpay feed "
 	segmentMagic       = segmentMagicPrefix + "1\n"
 	// segmentNameFormat holds a serial number and the entry count before the first record.
-	segmentNameFormat = "%010d-%020d.entries"
+	segmentNameFormat = "%010d-%020d" + SegmentSuffix
 	// maxSearchedStarts bounds the start counts that one Read searches. Segments overlap after a
 	// fork. Any number of them can share a start count, after failed writes.
 	maxSearchedStarts = 3
