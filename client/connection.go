@@ -78,6 +78,7 @@ type connection struct {
 	gateways  gatewayList
 	dialPacer dialPacer
 	replacer  replacer
+	failures  failureLog
 	// link is nil between connections.
 	link *link
 	// cancelDial and pendingDial are nil unless maintainLink is dialing.
@@ -144,9 +145,11 @@ func (n *connection) maintainLink() {
 			return
 		}
 		failure := n.serveLinks()
+		if !errors.Is(failure.err, errDisconnectCalled) && !n.env.isStopped() {
+			n.failures.recordFailure(n.env, failure, time.Now())
+		}
 		n.env.dispatch()
 		if !errors.Is(failure.err, errDisconnectCalled) && !n.env.isStopped() {
-			n.env.config.Logger.Debug("no gateway connection", "error", failure.err, "failure_count", n.dialPacer.failureCount)
 			addressCount, now := len(n.gateways.listAddresses()), time.Now()
 			delay := n.dialPacer.recordFailure(failure, addressCount, now)
 			n.connectNotBefore = findLatest(n.connectNotBefore, now.Add(delay))

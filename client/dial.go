@@ -130,7 +130,8 @@ func fetchLoginToken(ctx context.Context, config *Config) (string, error) {
 		return "", fmt.Errorf("client: login: %w", err)
 	}
 	if len(token) > protocol.MaxLoginTokenSize {
-		return "", protocol.Errorf(protocol.CodeTooLarge, "login token has %d bytes, maximum %d", len(token), protocol.MaxLoginTokenSize)
+		refusal := protocol.Errorf(protocol.CodeTooLarge, "login token has %d bytes, maximum %d", len(token), protocol.MaxLoginTokenSize)
+		return "", oversizedTokenError{refusal}
 	}
 	return token, nil
 }

@@ -96,6 +96,7 @@ func (n *connection) handleWelcome(message protocol.RawMessage, now time.Time) e
 		return err
 	}
 	n.lastErr, n.hasLoggedIn = nil, true
+	n.failures.recordLogin(n.env)
 	n.gateways.isConfirmed = n.gateways.isConfirmed || n.link.address == n.gateways.configuredAddress
 	n.link.loggedIn, n.link.refreshingLogin = true, false
 	queueCallback(n.env, n.env.config.Handlers.Connected, welcome)

@@ -7,8 +7,12 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/http"
+	"net/url"
 	"slices"
 	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/proxydial"
 )
 
 const (
@@ -23,8 +27,23 @@ const (
 // keep-alive, since a request detects a lost gateway, and an idle viewer needs none.
 func NewTCPDialer() *net.Dialer { return &net.Dialer{KeepAlive: -1, Control: configureSocket} }
 
+// selectProxy is d.Proxy with its default. A dialer with its own network is not subject to the environment's proxy.
+func (d *TLSDialer) selectProxy(request *http.Request) (*url.URL, error) {
+	switch {
+	case d.Proxy != nil:
+		return d.Proxy(request)
+	case d.DialTCP == nil && d.LookupHost == nil:
+		return http.ProxyFromEnvironment(request)
+	}
+	return nil, nil
+}
+
 // destination is one of the hosts for which a gateway's address stands. Both are host:port.
-type destination struct{ address, host string }
+type destination struct {
+	address, host string
+	// proxy is nil for a direct connection.
+	proxy *url.URL
+}
 
 // dialResult is the outcome of one TCP handshake.
 type dialResult struct {
@@ -35,9 +54,13 @@ type dialResult struct {
 
 // resolveAddress returns the hosts of address, the least recently dialed first, and lastHost last.
 func (d *TLSDialer) resolveAddress(ctx context.Context, address, lastHost string) ([]destination, error) {
+	proxy, err := proxydial.FindProxy(d.selectProxy, address)
+	if err != nil {
+		return nil, err
+	}
 	lookupHost := d.LookupHost
-	if lookupHost == nil && d.DialTCP != nil {
-		return []destination{{address, address}}, nil
+	if proxy != nil || lookupHost == nil && d.DialTCP != nil {
+		return []destination{{address: address, host: address, proxy: proxy}}, nil
 	} else if lookupHost == nil {
 		lookupHost = net.DefaultResolver.LookupHost
 	}
@@ -51,7 +74,7 @@ func (d *TLSDialer) resolveAddress(ctx context.Context, address, lastHost string
 	}
 	destinations := make([]destination, len(hosts))
 	for index, host := range hosts {
-		destinations[index] = destination{address, net.JoinHostPort(host, port)}
+		destinations[index] = destination{address: address, host: net.JoinHostPort(host, port)}
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -128,7 +151,8 @@ func (d *TLSDialer) connectInOrder(ctx context.Context, destinations []destinati
 	}
 	for _, result.destination = range destinations {
 		d.recordHost(result.host)
-		if result.socket, result.err = dialTCP(ctx, "tcp", result.host); result.err == nil || ctx.Err() != nil {
+		result.socket, result.err = proxydial.Dial(ctx, result.proxy, dialTCP, result.host)
+		if result.err == nil || ctx.Err() != nil {
 			break
 		}
 	}

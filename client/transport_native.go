@@ -39,6 +39,9 @@ type TLSDialer struct {
 	// LookupHost returns the IP addresses of a name, which consecutive dials use in turn. It
 	// defaults to that of net.DefaultResolver, unless DialTCP is set, which then receives the name.
 	LookupHost func(ctx context.Context, name string) ([]string, error)
+	// Proxy is like that of http.Transport, for a request to the gateway. The proxy resolves the name. Unless DialTCP
+	// or LookupHost is set, it defaults to http.ProxyFromEnvironment, which reads HTTPS_PROXY and NO_PROXY.
+	Proxy func(*http.Request) (*url.URL, error)
 
 	once         sync.Once
 	sessionCache tls.ClientSessionCache
@@ -96,7 +99,7 @@ func (d *TLSDialer) buildTLSConfig(host string) *tls.Config {
 	d.once.Do(func() { d.sessionCache = tls.NewLRUClientSessionCache(sessionCacheSize) })
 	config := d.TLS.Clone()
 	if config == nil {
-		config = &tls.Config{MinVersion: tls.VersionTLS13}
+		config = new(tls.Config)
 	}
 	if config.ServerName == "" {
 		config.ServerName = host
@@ -207,10 +210,10 @@ func FetchDirectory(baseURL string, tlsConfig *tls.Config) DirectorySource {
 	return (&TLSDialer{TLS: tlsConfig}).FetchDirectory(baseURL)
 }
 
-// FetchDirectory is like the function of that name, but connects with d.TLS and d.DialTCP.
+// FetchDirectory is like the function of that name, but connects with d.TLS, d.DialTCP and d.Proxy.
 func (d *TLSDialer) FetchDirectory(baseURL string) DirectorySource {
 	httpClient := &http.Client{
-		Transport:     &http.Transport{TLSClientConfig: d.TLS, DialContext: d.DialTCP, DisableKeepAlives: true},
+		Transport:     &http.Transport{TLSClientConfig: d.TLS, DialContext: d.DialTCP, Proxy: d.selectProxy, DisableKeepAlives: true},
 		CheckRedirect: redirect.RefuseDowngrade,
 	}
 	directoryURL := baseURL + protocol.BinaryDirectoryPath

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -143,7 +144,7 @@ func (v *Verifier) isTitlesClaim(name string) bool {
 }
 
 // readList returns the strings of an array. Some issuers allow only strings as custom
-// claims, so it also reads a JSON array or a comma-separated list from a string.
+// claims, so it also reads a list in brackets or a comma-separated list from a string.
 // Without an error, the result is not nil.
 func readList(value any) ([]string, error) {
 	items := []string{}
@@ -157,15 +158,38 @@ func readList(value any) ([]string, error) {
 			items = append(items, item)
 		}
 	case string:
-		if strings.HasPrefix(strings.TrimSpace(value), "[") {
-			err := json.Unmarshal([]byte(value), &items)
-			return items, err
+		if value = strings.TrimSpace(value); strings.HasPrefix(value, "[") {
+			return readBracketedList(value)
 		}
 		for item := range strings.SplitSeq(value, ",") {
 			items = append(items, strings.TrimSpace(item))
 		}
 	default:
 		return nil, errors.New("the value is neither an array nor a string")
+	}
+	return items, nil
+}
+
+// readBracketedList reads a JSON array, or the form [a,b] in which Amazon Cognito passes on an
+// attribute with several values. Cognito URL-encodes each value, so its form has no quotation mark.
+func readBracketedList(text string) ([]string, error) {
+	items := []string{}
+	if strings.Contains(text, `"`) {
+		err := json.Unmarshal([]byte(text), &items)
+		return items, err
+	}
+	list, isClosed := strings.CutSuffix(text[1:], "]")
+	if !isClosed {
+		return nil, errors.New("the list starts with [, but does not end with ]")
+	}
+	for encoded := range strings.SplitSeq(list, ",") {
+		item, err := url.QueryUnescape(strings.TrimSpace(encoded))
+		if err != nil {
+			return nil, err
+		}
+		if item != "" {
+			items = append(items, item)
+		}
 	}
 	return items, nil
 }

@@ -151,19 +151,21 @@ func (s Store) LoadPublicCertificate() (tls.Certificate, error) {
 func (s Store) AuthorityPath() string { return s.KeyFiles().ResolvePath(AuthorityName + ".crt") }
 
 // LoadViewerTLS returns the TLS configuration of a client of the gateways. It
-// trusts the cluster's authority and the system's.
+// trusts the cluster's authority and the system's. A load balancer may have only TLS 1.2.
 func (s Store) LoadViewerTLS() (*tls.Config, error) {
 	pool, err := x509.SystemCertPool()
 	if err != nil {
 		return nil, err
 	}
-	return s.loadClientTLS(pool)
+	return s.loadClientTLS(pool, tls.VersionTLS12)
 }
 
 // LoadAdminTLS returns the TLS configuration of a client of the admin APIs.
-func (s Store) LoadAdminTLS() (*tls.Config, error) { return s.loadClientTLS(x509.NewCertPool()) }
+func (s Store) LoadAdminTLS() (*tls.Config, error) {
+	return s.loadClientTLS(x509.NewCertPool(), tls.VersionTLS13)
+}
 
-func (s Store) loadClientTLS(pool *x509.CertPool) (*tls.Config, error) {
+func (s Store) loadClientTLS(pool *x509.CertPool, minVersion uint16) (*tls.Config, error) {
 	authorities, err := s.KeyFiles().ReadCertificates(AuthorityName)
 	if err != nil {
 		return nil, err
@@ -171,5 +173,5 @@ func (s Store) loadClientTLS(pool *x509.CertPool) (*tls.Config, error) {
 	for _, authority := range authorities {
 		pool.AddCert(authority)
 	}
-	return &tls.Config{RootCAs: pool, MinVersion: tls.VersionTLS13}, nil
+	return &tls.Config{RootCAs: pool, MinVersion: minVersion}, nil
 }
