@@ -124,6 +124,15 @@ func (s *Session) StopPlayback() {
 	}
 }
 
+// Linger ends the read-ahead, and blocks while the Session uploads until its next periodic frame, for at most
+// 55 s. Call it off the main thread when the viewer has finished watching, and then call Close. It returns
+// at once if uploading is or becomes off, the app enters the background, playback resumes, or Open or Close is called.
+func (s *Session) Linger() {
+	if viewer := s.getViewer(); viewer != nil {
+		viewer.Peer.Linger(s.ctx)
+	}
+}
+
 // Statistics describes the current title.
 type Statistics struct {
 	Connected     bool

@@ -89,6 +89,9 @@ func runWatch(command *cobra.Command, name string, flags *watchFlags) error {
 			isServing = false
 		}
 	}
+	if flags.linger && ctx.Err() != nil {
+		lingerUntilSignal(viewer)
+	}
 	closeCtx, cancelClose := context.WithTimeout(context.WithoutCancel(ctx), watchCloseTimeout)
 	defer cancelClose()
 	collector.Stop(closeCtx)
@@ -96,6 +99,14 @@ func runWatch(command *cobra.Command, name string, flags *watchFlags) error {
 	printer.printFinalStatus()
 	logCloseError(closeErr)
 	return err
+}
+
+// lingerUntilSignal keeps viewer uploading until its periodic frame, or until a further signal.
+func lingerUntilSignal(viewer *watch.Viewer) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	slog.Info("uploading for up to 55 s more; press Ctrl-C again to stop now")
+	viewer.Peer.Linger(ctx)
 }
 
 // handleTerminalLoss keeps a peer's process alive until it has settled. A closed output is

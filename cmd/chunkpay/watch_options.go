@@ -35,7 +35,7 @@ type watchFlags struct {
 	stitching                                   watch.Stitching
 	uploadMbit                                  float64
 	cacheMiB                                    uint32
-	useCash, originOnly                         bool
+	useCash, originOnly, linger                 bool
 	iceServer                                   webrtc.ICEServer
 	iceServersPath                              string
 	loopbackPeers, relayOnly                    bool
@@ -54,6 +54,7 @@ func (f *watchFlags) addTo(command *cobra.Command) {
 	set.StringVar(&f.entitlement, "entitlement", "", "entitlement to premium renditions, as printed by the spend command (default: read from the ledger)")
 	set.StringVar(&f.entitlementCarrier, "entitlement-in", string(watch.CarrierQuery), "where requests for premium files carry the entitlement: query, header or cookie")
 	set.BoolVar(&f.useCash, "use-cash", false, "pay peers with cash once allowance and promo are used up")
+	set.BoolVar(&f.linger, "linger", false, "after Ctrl-C, keep uploading for up to 55 s, which spreads the exits of an audience; a second Ctrl-C ends that")
 	set.BoolVar(&f.originOnly, "origin-only", false, "switch peers off, and play verified files from the origin")
 }
 

@@ -105,9 +105,10 @@ type watchProcess struct {
 	exited  chan struct{}
 }
 
-func (h *harness) startWatch(executable, account string) *watchProcess {
+func (h *harness) startWatch(executable, account string, flags ...string) *watchProcess {
 	process := &watchProcess{account: account, exited: make(chan struct{})}
 	process.command = exec.CommandContext(h.ctx, executable, "watch", "title", "--account", account, "--json", "--loopback-peers", "--dir", h.Config.Directory)
+	process.command.Args = append(process.command.Args, flags...)
 	process.command.Stderr = h.t.Output()
 	output := testutil.Must(process.command.StdoutPipe())
 	testutil.RequireNoError(h.t, process.command.Start())
