@@ -37,6 +37,7 @@ type originFetcher struct {
 	// addedAt is the time of the last AddChunk.
 	addedAt      time.Time
 	backoffUntil time.Time
+	bandwidth    bandwidthEstimator
 }
 
 func (o *originFetcher) isInUse(now time.Time) bool { return now.Sub(o.fetchedAt) < time.Second }
@@ -101,9 +102,12 @@ func (o *originFetcher) cancelPrefetchLocked() {
 func (o *originFetcher) runFetch(ctx context.Context, chunk *manifest.Chunk) {
 	buffer := acquireChunkBuffer()
 	defer buffer.release()
+	startedAt := time.Now()
 	data, err := o.fetchWithRetries(ctx, chunk, buffer.getData(chunk.Size))
 	if err == nil {
-		o.storeChunk(chunk.ID, data, SourceOrigin, func(time.Time) {
+		duration := time.Since(startedAt)
+		o.storeChunk(chunk.ID, data, SourceOrigin, func(now time.Time) {
+			o.bandwidth.recordLoad(len(data), duration, now)
 			delete(o.fetches, chunk.ID)
 			o.env.statistics.OriginBytes += int64(len(data))
 		})

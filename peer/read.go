@@ -37,6 +37,9 @@ func (p *Peer) ReadChunk(ctx context.Context, id manifest.ChunkID, buffer []byte
 		}
 		if entry, found := p.cache.loadChunk(ctx, id, data); found {
 			p.cache.recordRead(id)
+			if entry.source != SourceOrigin {
+				p.probeOrigin(chunk)
+			}
 			return data, entry.source, nil
 		}
 	}
@@ -118,6 +121,7 @@ func (p *Peer) storeChunk(id manifest.ChunkID, data []byte, source Source, finis
 	}
 	if source == SourcePeer {
 		p.downloader.deliveredAt = now
+		p.origin.bandwidth.recordPeerBytes(len(data), now)
 	}
 	evicted := p.cache.evictLocked()
 	p.cache.wakeWaitersLocked(id, nil)

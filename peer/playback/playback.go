@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/peer"
 )
@@ -37,6 +38,8 @@ type File struct {
 	// data holds the bytes of the chunk last read, which start at dataOffset.
 	data       []byte
 	dataOffset int64
+	// pacedUntil is the time at which the origin would have delivered the chunks that have been read.
+	pacedUntil time.Time
 }
 
 // Open returns the file at path, positioned at offset. ctx bounds all its reads.
@@ -46,7 +49,7 @@ func (f Files) Open(ctx context.Context, path string, offset int64) (*File, erro
 	if err != nil {
 		return nil, err
 	}
-	return &File{ctx: ctx, files: f, path: path, size: chunk.FileSize, offset: offset}, nil
+	return &File{ctx: ctx, files: f, path: path, size: chunk.FileSize, offset: offset, pacedUntil: time.Now()}, nil
 }
 
 // ReadRange returns length bytes of a file from offset on, or all the rest if
@@ -95,7 +98,8 @@ func (f Files) FindTrack(path string) (track uint16, found bool) {
 	return uint16(index), index >= 0
 }
 
-// Read implements io.Reader. It blocks until a chunk has arrived.
+// Read implements io.Reader. It blocks until a chunk has arrived, and for at least
+// [peer.Peer.ComputeReadTime].
 func (f *File) Read(buffer []byte) (int, error) {
 	if f.offset >= f.size {
 		return 0, io.EOF
@@ -106,6 +110,10 @@ func (f *File) Read(buffer []byte) (int, error) {
 			return 0, err
 		}
 		data, _, err := f.files.Peer.ReadChunk(f.ctx, chunk.ID, f.data)
+		if err == nil {
+			f.pacedUntil = f.pacedUntil.Add(f.files.Peer.ComputeReadTime(chunk))
+			err = sleep.Until(f.ctx, f.pacedUntil)
+		}
 		if err != nil {
 			// A failed read may have overwritten the previous chunk.
 			f.data = f.data[:0]

@@ -280,6 +280,7 @@ export class Chunkpay {
     const previous = this.#sessionStarting;
     if (!previous || this.#lifetime.signal.aborted) return;
     this.#session = undefined;
+    this.#loader.meter.setSession(undefined);
     this.#cache.reset();
     this.#account.stop();
     const restart = async () => {
@@ -333,6 +334,7 @@ export class Chunkpay {
     await this.#cache.start(session);
     if (this.#lifetime.signal.aborted || isReplaced()) return session;
     this.#session = session;
+    this.#loader.meter.setSession(session);
     this.updateSettings({});
     this.#account.start(session);
     return session;
@@ -343,6 +345,7 @@ export class Chunkpay {
     clearInterval(this.#timer);
     this.#reloader.close();
     this.#session = this.#player = undefined;
+    this.#loader.meter.setSession(undefined);
     this.#cache.close();
     const handover = (this.#handover = this.#handOverConnection());
     const { finalStatus } = await handover;

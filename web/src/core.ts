@@ -108,6 +108,15 @@ export interface CoreConnection {
   close(): Promise<void>;
 }
 
+/** The expected performance of the origin while nothing else uses the downlink. */
+export interface CoreBandwidth {
+  latencyMs: number;
+  /** 0 before the first sample. */
+  bytesPerMs: number;
+  /** The last response's share of the bytes that the downlink has carried meanwhile. */
+  share: number;
+}
+
 /** One title. No method may be called after `close`. */
 export interface CoreSession {
   /** Whether the title has a premium track. */
@@ -120,6 +129,10 @@ export interface CoreSession {
   addChunk(id: number, data: Bytes): Promise<void>;
   releaseChunks(ids: number[]): Promise<void>;
   addOriginBytes(byteCount: number): Promise<void>;
+  /** Adds a response of the origin that has just ended to the estimate of its bandwidth, and returns that. */
+  recordOriginLoad(byteCount: number, durationMs: number): Promise<CoreBandwidth>;
+  /** Follows a segment that needed no request. It returns how many of its bytes to load to refresh the estimate. */
+  planProbe(trackIndex: number): Promise<number>;
   setPlayhead(seconds: number): Promise<void>;
   setSettings(settings: CoreSettings): Promise<void>;
   setEntitlement(token: string): Promise<void>;

@@ -31,6 +31,9 @@ const MANIFEST_OUTAGE_RETRY_DELAY_MS = 1000;
 /** The longest that a request waits for the refresh of the browser's cache or of the manifest, or for a reload. */
 const REFRESH_TIMEOUT_MS = 5000;
 const ENTITLEMENT_CHECK_TIMEOUT_MS = 2000;
+/** A cached segment waits for a probe of the origin for at most PROBE_TIMEOUT_MS, and leaves this buffer. */
+const PROBE_RESERVE_SECONDS = 6;
+const PROBE_TIMEOUT_MS = 3000;
 /** Matches a line of an HLS playlist that is a relative path. */
 const RELATIVE_URI_PATTERN = /^[^#\s/<][^:?\n]*(\?|$)/m;
 /** The status that a player gets for each code. Players retry after 502, which every other code becomes. */
@@ -124,7 +127,7 @@ export class TitleLoader {
       url: new URL(playerRequest.url, document.baseURI).href,
       send: async (request) => {
         if (playerRequest.signal.aborted) throw new OriginError(request.url, 0);
-        const response = await playerRequest.send(request);
+        const response = await playerRequest.send(request, this.meter.share);
         sent.add(response);
         return response;
       },
@@ -149,7 +152,8 @@ export class TitleLoader {
     this.#answeredAtMs = performance.now();
     verifiedBuffers.add(response.data);
     const durationMs = this.meter.estimateDurationMs(response.data.byteLength) ?? performance.now() - startedAt;
-    return { ...response, original: sent.has(response) ? response : undefined, durationMs: Math.max(durationMs, 1) };
+    const original = sent.has(response) ? response : undefined;
+    return { ...response, original, durationMs: Math.max(durationMs, 1), originShare: this.meter.share };
   }
 
   /**
@@ -357,9 +361,29 @@ export class TitleLoader {
       () => Math.min(getSlackSeconds(), getLimitSeconds()),
       request.signal,
     );
+    if (chunks.every((_, index) => parts[index])) await this.#probeOrigin(request, chunks, parts, send);
     const response = await this.#assembleSegment(request, chunks, parts, send);
     if (!this.#options.rewrittenPlaylists) return response;
     return checkRewrittenRange(await this.loadManifest(), chunks[0], request, response);
+  }
+
+  /**
+   * Loads the first of the cached `parts` again, if the peer needs a sample of the origin's bandwidth. Only the player's
+   * own request can do that, so its response waits for the probe, but not for long and whatever the outcome.
+   */
+  async #probeOrigin(
+    request: PlayerRequest,
+    chunks: Chunks,
+    parts: (Bytes | undefined)[],
+    send: SendRequest,
+  ): Promise<void> {
+    const timeoutMs = Math.min(1000 * (this.timeline.bufferSeconds - PROBE_RESERVE_SECONDS), PROBE_TIMEOUT_MS);
+    if (timeoutMs <= 0) return;
+    const end = chunks[0].offset + (await this.meter.planProbe(chunks[0].track.index));
+    if (end === chunks[0].offset) return;
+    const keptParts = chunks.map(({ offset }, index) => (offset < end ? undefined : parts[index]));
+    const probing = this.#assembler.assemble(request, chunks, keptParts, send).catch(() => undefined);
+    await waitForRefresh(probing, timeoutMs);
   }
 
   /** Returns the chunks of `range` in the first of `paths` that the manifest lists. */

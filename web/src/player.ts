@@ -48,8 +48,11 @@ export interface PlayerRequest extends HttpRequest {
   startSeconds?: number;
   /** Aborts when the player abandons the request. */
   signal: AbortSignal;
-  /** Sends a request with the player's own loader, timeouts and progress events. It obeys `signal`. */
-  send(request: HttpRequest): Promise<HttpResponse>;
+  /**
+   * Sends a request with the player's own loader, timeouts and progress events. It obeys `signal`. A player that
+   * measures by those events multiplies their times by `originShare`, which is that of the previous response.
+   */
+  send(request: HttpRequest, originShare?: number): Promise<HttpResponse>;
 }
 
 export interface HttpResponse {
@@ -71,6 +74,8 @@ export interface PlayerResponse extends HttpResponse {
    * origin must be able to take over: a cache hit would inflate the estimate, and a wait for a peer deflate it.
    */
   durationMs: number;
+  /** With `original`, its share of the downlink beside the peers. It would have taken that share of its time alone. */
+  originShare: number;
 }
 
 export function isSuccess({ status }: HttpResponse): boolean {

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"syscall/js"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/viewer/jsbridge"
 	"github.com/novellastream/chunkpay/manifest"
@@ -62,4 +63,16 @@ func (s *session) releaseChunks(arguments []js.Value) (any, error) {
 func (s *session) addOriginBytes(arguments []js.Value) (any, error) {
 	s.Peer.AddOriginBytes(int64(arguments[0].Float()))
 	return nil, nil
+}
+
+func (s *session) recordOriginLoad(arguments []js.Value) (any, error) {
+	duration := time.Duration(arguments[1].Float() * float64(time.Millisecond))
+	estimate, share := s.Peer.RecordOriginLoad(arguments[0].Int(), duration)
+	return map[string]any{
+		"latencyMs": 1000 * estimate.Latency.Seconds(), "bytesPerMs": estimate.BytesPerSecond / 1000, "share": share,
+	}, nil
+}
+
+func (s *session) planProbe(arguments []js.Value) (any, error) {
+	return s.Peer.PlanProbe(uint16(arguments[0].Int())), nil
 }

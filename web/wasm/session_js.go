@@ -50,6 +50,7 @@ func openSession(connection *peer.Connection, options js.Value) (any, error) {
 	var object js.Value
 	object, s.releaseMethods = exportMethods(map[string]method{
 		"readChunks": s.readChunks, "addChunk": s.addChunk, "releaseChunks": s.releaseChunks, "addOriginBytes": s.addOriginBytes,
+		"recordOriginLoad": s.recordOriginLoad, "planProbe": s.planProbe,
 		"setPlayhead": s.setPlayhead, "setSettings": s.setSettings, "setEntitlement": s.setEntitlement,
 		"reportPlayback": s.reportPlayback, "getStatistics": s.getStatistics, "keepServing": s.keepServing, "close": s.close,
 	})

@@ -119,7 +119,20 @@ func (p *segmentPlayer) loadSegment(ctx context.Context, trackIndex uint16, star
 			return loaded, err
 		}
 	}
-	return loaded, nil
+	if probeSize := min(p.peer.PlanProbe(trackIndex), int(loaded.size)); probeSize > 0 {
+		err = p.waitForOrigin(ctx, probeSize)
+	}
+	return loaded, err
+}
+
+// waitForOrigin takes the time of a response of size bytes, which is a sample of the origin's bandwidth.
+func (p *segmentPlayer) waitForOrigin(ctx context.Context, size int) error {
+	startedAt := time.Now()
+	err := p.origin.waitForRange(ctx, size)
+	if err == nil {
+		p.peer.RecordOriginLoad(size, time.Since(startedAt))
+	}
+	return err
 }
 
 // appendChunk waits for a chunk of the peer, and adds it to loaded.
@@ -183,7 +196,7 @@ func (p *segmentPlayer) releaseChunks(chunks peer.Range) {
 // loadRun loads consecutive chunks from the origin, and passes them to the peer, which verifies them.
 func (p *segmentPlayer) loadRun(ctx context.Context, loaded *segment, run peer.Range) error {
 	chunkSize := p.driver.catalog.GetTrack(run.First.Track).ChunkSize
-	if err := p.origin.waitForRange(ctx, int(run.Count)*chunkSize); err != nil {
+	if err := p.waitForOrigin(ctx, int(run.Count)*chunkSize); err != nil {
 		return err
 	}
 	buffer := readBuffers.Get().(*[manifest.ChunkSize]byte)

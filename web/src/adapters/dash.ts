@@ -120,14 +120,16 @@ function createLoader(
 
     // dash.js measures throughput by these events. With their own times, they leave out any wait for peers.
     let reportedBytes = 0;
-    const send: PlayerRequest["send"] = (httpRequest) => {
+    const send: PlayerRequest["send"] = (httpRequest, originShare = 1) => {
       const loadedBefore = reportedBytes;
       let reportedAt = performance.now();
       const handleProgress = ({ lengthComputable, loaded, total }: ProgressEvent) => {
+        // A probe of the origin may outlast the player's request.
+        if (!pending.has(abort)) return;
         // dash.js needs two events, unless it finds the response in Resource Timing under its own URL.
         if (reportedBytes === 0 && loaded === total && httpRequest.url !== url)
           customData.onprogress?.({ lengthComputable, loaded: 0, total, time: 1 });
-        const time = Math.max(performance.now() - reportedAt, 1);
+        const time = Math.max((performance.now() - reportedAt) * originShare, 1);
         [reportedAt, reportedBytes] = [performance.now(), loadedBefore + loaded];
         customData.onprogress?.({ lengthComputable, loaded: reportedBytes, total: loadedBefore + total, time });
       };

@@ -158,8 +158,9 @@ function createLoaderClass(firstChunkpay: Chunkpay, kind: PlayerRequest["kind"])
       if (!isSuccess(response)) return callbacks?.onError({ code: status, text }, context, networkDetails, stats);
       // The time of the verification, which follows the request, must not count as time of the transfer.
       const { loading } = stats;
-      const durationMs = original ? loading.end - loading.start : response.durationMs;
-      const firstByteMs = original ? loading.first - loading.start : Math.min(latencyMs, durationMs / 2);
+      const firstByteMs = original ? loading.first - loading.start : Math.min(latencyMs, response.durationMs / 2);
+      const transferMs = (loading.end - loading.first) * response.originShare;
+      const durationMs = original ? firstByteMs + transferMs : response.durationMs;
       loading.end = performance.now();
       loading.start = loading.end - durationMs;
       loading.first = loading.start + firstByteMs;

@@ -182,7 +182,7 @@ function createPlugin({ net, util }: Shaka): Plugin {
     /** The result of the last request to the origin. It is empty before the first. */
     let last: { response?: shaka.extern.Response; durationMs?: number; error?: unknown } = {};
 
-    const send = async ({ url, headers, withCredentials }: HttpRequest): Promise<HttpResponse> => {
+    const send = async ({ url, headers, withCredentials }: HttpRequest, originShare = 1): Promise<HttpResponse> => {
       const allowCrossSiteCredentials = withCredentials ?? request.allowCrossSiteCredentials;
       const inner = { ...request, headers, allowCrossSiteCredentials };
       const startedAt = (request.requestStartTime = Date.now());
@@ -191,16 +191,16 @@ function createPlugin({ net, util }: Shaka): Plugin {
         clearTimeout(timer);
         if (timeoutMs) timer = setTimeout(() => void ((hasTimedOut = true), operation.abort()), timeoutMs);
       };
-      const handleProgress: typeof reportProgress = (...progress) => {
+      const handleProgress: typeof reportProgress = (timeMs, ...progress) => {
         restartTimer(route.stallTimeoutMs);
-        reportProgress(...progress);
+        reportProgress(timeMs * originShare, ...progress);
       };
       const operation = sendWithDefault(url, inner, type, handleProgress, reportHeaders, config);
       controller.signal.addEventListener("abort", () => void operation.abort());
       restartTimer(route.connectionTimeoutMs);
       try {
         const response = await operation.promise;
-        last = { response, durationMs: Date.now() - startedAt };
+        last = { response, durationMs: (Date.now() - startedAt) * originShare };
         return { status: response.status ?? 200, url: response.uri, data: response.data as ArrayBuffer };
       } catch (cause) {
         const error = (hasTimedOut ? createError(Code.TIMEOUT, url, type) : cause) as { code: number; data: unknown[] };

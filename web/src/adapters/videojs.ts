@@ -112,9 +112,9 @@ function createXhr(chunkpay: Chunkpay, kind: PlayerRequest["kind"], timeoutMs: n
     },
     send(): void {
       void chunkpay.load({ ...request, send }).then((result) => {
-        const { status, url, data, original, durationMs } = result;
+        const { status, url, data, original, durationMs, originShare } = result;
         if (signal.aborted) return;
-        xhr.requestTime = Date.now() - (original ? originMs : Math.ceil(durationMs));
+        xhr.requestTime = Date.now() - Math.ceil(original ? originMs * originShare : durationMs);
         headerText = ((original ?? result) as Partial<XhrResponse>).headerText ?? "";
         const decodeProbe = () => String.fromCharCode(...new Uint8Array(data.slice(0, CONTAINER_PROBE_BYTES)));
         const text =

@@ -1,0 +1,186 @@
+package peer
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/novellastream/chunkpay/manifest"
+)
+
+// A player chooses its rendition by the time that its downloads take, and the origin must be able to take over at that
+// rendition. But a cached chunk takes no time, peers share the downlink with the origin, and the origin gives no sample
+// while peers deliver everything. So the Peer estimates what the origin alone would deliver, and keeps that current
+// with probes: loads of chunks that it already holds. journal/decisions/bandwidth-estimate.md has the measurements.
+
+const (
+	// A response of up to maxLatencySampleSize measures the latency, and one of at least minSampleSize the rate.
+	maxLatencySampleSize, minSampleSize = 16 << 10, 64 << 10
+	latencySampleCount                  = 4
+	// A sample's weight halves with each sampleHalfLife bytes of later samples.
+	sampleHalfLife = 2 << 20
+	// A smaller load than reliableSampleSize may end before the sender's window has opened.
+	reliableSampleSize = 1 << 20
+	// A load that exceeds the estimate by riseFactor shows that the link may have changed, and one that
+	// exceeds it by jumpFactor replaces it.
+	riseFactor, jumpFactor = 1.1, 1.25
+	// sufficientRateFactor times the bit rate of the highest rendition makes every player choose that one.
+	sufficientRateFactor = 2
+	// The interval between probes doubles while they confirm the estimate.
+	minProbeInterval, maxProbeInterval = 10 * time.Second, time.Minute
+	// largeProbeSize is the size of a probe while the link seems faster than the estimate. Others are one chunk.
+	largeProbeSize = 2 << 20
+	// The bytes from peers are recorded at historyResolution, for historyLength.
+	historyResolution, historyLength = 50 * time.Millisecond, 30 * time.Second
+	// peakInterval is the time over which the peak rate of the peers is measured.
+	peakInterval = time.Second
+)
+
+// Bandwidth is the expected performance of the origin, while nothing else uses the downlink.
+type Bandwidth struct {
+	Latency time.Duration
+	// BytesPerSecond is 0 before the first sample.
+	BytesPerSecond float64
+}
+
+// byteHistory records when bytes arrived.
+type byteHistory struct {
+	total int64
+	// marks hold the earlier values of total, oldest first.
+	marks []byteMark
+}
+
+type byteMark struct {
+	at    time.Time
+	total int64
+}
+
+// add records byteCount, and reports whether it has begun a new mark.
+func (h *byteHistory) add(byteCount int, now time.Time) (isNewMark bool) {
+	isNewMark = len(h.marks) == 0 || now.Sub(h.marks[len(h.marks)-1].at) >= historyResolution
+	if isNewMark {
+		h.marks = append(h.marks[h.findMark(now.Add(-historyLength)):], byteMark{now, h.total})
+	}
+	h.total += int64(byteCount)
+	return isNewMark
+}
+
+// findMark returns the index of the first mark that is not before at.
+func (h *byteHistory) findMark(at time.Time) int {
+	index, _ := slices.BinarySearchFunc(h.marks, at, func(mark byteMark, at time.Time) int { return mark.at.Compare(at) })
+	return index
+}
+
+func (h *byteHistory) countSince(at time.Time) int64 {
+	if index := h.findMark(at); index < len(h.marks) {
+		return h.total - h.marks[index].total
+	}
+	return 0
+}
+
+// bandwidthEstimator holds the estimate, and decides when to probe. It is not safe for concurrent use.
+type bandwidthEstimator struct {
+	// meanBytes and meanSeconds are decaying sums, whose ratio is the estimate.
+	meanBytes, meanSeconds float64
+	// latencies holds the durations of the last small responses.
+	latencies []time.Duration
+	// Loads were in progress without a pause from busySince until busyUntil.
+	busySince, busyUntil time.Time
+
+	peerBytes byteHistory
+	// peakPeerRate is the highest rate of the peers since the last sample, in bytes per second.
+	peakPeerRate float64
+	// knownPeerRatio is the ratio of peakPeerRate to the estimate that the last large probe has left.
+	// It exceeds 1 if the origin is slower than the downlink.
+	knownPeerRatio float64
+
+	// sampledAt is the time of the last sample or probe.
+	sampledAt     time.Time
+	probeInterval time.Duration
+	// pendingProbeSize is the size of the probe that the next sample belongs to, or 0.
+	pendingProbeSize int
+	isRising         bool
+}
+
+func (b *bandwidthEstimator) getEstimate() (estimate Bandwidth) {
+	if len(b.latencies) > 0 {
+		estimate.Latency = slices.Min(b.latencies)
+	}
+	if b.meanSeconds > 0 {
+		estimate.BytesPerSecond = b.meanBytes / b.meanSeconds
+	}
+	return estimate
+}
+
+func (b *bandwidthEstimator) recordPeerBytes(byteCount int, now time.Time) {
+	if b.peerBytes.add(byteCount, now) {
+		rate := float64(b.peerBytes.countSince(now.Add(-peakInterval))-int64(byteCount)) / peakInterval.Seconds()
+		b.peakPeerRate = max(b.peakPeerRate, rate)
+	}
+}
+
+// recordLoad adds a response of the origin that has ended at now, and returns its share of the bytes
+// that the downlink has carried meanwhile.
+func (b *bandwidthEstimator) recordLoad(byteCount int, duration time.Duration, now time.Time) (share float64) {
+	if byteCount <= maxLatencySampleSize {
+		b.latencies = append(b.latencies[max(len(b.latencies)+1-latencySampleCount, 0):], duration)
+	}
+	if byteCount < minSampleSize {
+		return 1
+	}
+	previous, probeSize := b.getEstimate(), b.pendingProbeSize
+	start := now.Add(-max(duration-min(previous.Latency, duration/2), time.Microsecond))
+	linkBytes := float64(int64(byteCount) + b.peerBytes.countSince(start))
+	// A load may share the downlink with other loads, so its rate is a lower bound.
+	ratio := linkBytes / now.Sub(start).Seconds() / previous.BytesPerSecond
+	newBytes, newTime := b.extendBusyTime(byteCount, start, now)
+	switch {
+	case ratio > jumpFactor:
+		b.meanBytes, b.meanSeconds = linkBytes, now.Sub(start).Seconds()
+	case ratio > 1 || probeSize == 0 || byteCount >= reliableSampleSize:
+		weight := math.Exp2(-newBytes / sampleHalfLife)
+		b.meanBytes, b.meanSeconds = weight*b.meanBytes+newBytes, weight*b.meanSeconds+newTime.Seconds()
+	}
+	b.isRising = ratio > riseFactor && previous.BytesPerSecond > 0
+	if probeSize == largeProbeSize {
+		b.knownPeerRatio = max(b.knownPeerRatio, b.peakPeerRate/b.getEstimate().BytesPerSecond)
+	}
+	if b.isRising || ratio < 1/jumpFactor && probeSize == 0 {
+		b.probeInterval = 0
+	}
+	b.sampledAt, b.peakPeerRate, b.pendingProbeSize = now, 0, 0
+	return float64(byteCount) / linkBytes
+}
+
+// extendBusyTime returns the bytes and the time that a load adds to those of the loads that it overlaps.
+func (b *bandwidthEstimator) extendBusyTime(byteCount int, start, now time.Time) (newBytes float64, newTime time.Duration) {
+	if start.After(b.busyUntil) {
+		b.busySince, b.busyUntil = start, start
+	}
+	newBytes, newTime = float64(int64(byteCount)+b.peerBytes.countSince(b.busyUntil)), now.Sub(b.busyUntil)
+	if start.Before(b.busySince) {
+		newTime += b.busySince.Sub(start)
+		b.busySince = start
+	}
+	b.busyUntil = now
+	return newBytes, newTime
+}
+
+// planProbe returns the size of the probe that is due, or 0. topRate is the byte rate of the highest rendition.
+func (b *bandwidthEstimator) planProbe(topRate float64, now time.Time) int {
+	rate := b.getEstimate().BytesPerSecond
+	isSufficient := rate >= sufficientRateFactor*topRate
+	arePeersFaster := b.peakPeerRate > jumpFactor*max(b.knownPeerRatio, 1)*rate
+	switch interval := max(b.probeInterval, minProbeInterval); {
+	case b.pendingProbeSize > 0 && now.Sub(b.sampledAt) < maxProbeInterval:
+		return 0 // The last probe has failed, or is still in progress.
+	case b.isRising && rate < sufficientRateFactor*sufficientRateFactor*topRate, !isSufficient && arePeersFaster:
+		b.pendingProbeSize = largeProbeSize
+	case !isSufficient && now.Sub(b.sampledAt) >= interval:
+		b.pendingProbeSize, b.probeInterval = manifest.ChunkSize, min(2*interval, maxProbeInterval)
+	default:
+		return 0
+	}
+	b.sampledAt = now
+	return b.pendingProbeSize
+}
