@@ -12,6 +12,8 @@ import (
 	"math"
 	"sync/atomic"
 	"time"
+
+	"github.com/novellastream/chunkpay/internal/gateway/admission"
 )
 
 const (
@@ -38,8 +40,8 @@ type Load struct {
 	ConnectionCount, ConnectionLimit int
 	// PendingLoginCount is the number of connections without a login.
 	PendingLoginCount int
-	// DroppedShare is the share of the host's new connections that the process would drop.
-	DroppedShare float64
+	// Limits are those that the process would give the host's new connections.
+	admission.Limits
 }
 
 // election is the shared memory. It holds no pointers, and its zero value is valid. Its
@@ -54,8 +56,8 @@ type election struct {
 // processState is written by its process, or by the supervisor while there is none.
 type processState struct {
 	expiresAt, connectionCount, connectionLimit, pendingLoginCount atomic.Int64
-	// droppedShareBits is 0 unless the process accepts.
-	droppedShareBits atomic.Uint64
+	// These hold the admission.Limits, and are 0 unless the process accepts.
+	rateBits, droppedShareBits atomic.Uint64
 }
 
 func (p *processState) isLive(now time.Duration) bool { return int64(now) < p.expiresAt.Load() }
@@ -80,8 +82,9 @@ func (e *election) review(index int, load Load, now time.Duration) bool {
 	e.adjustHelperCount(now)
 	isElected := e.elect(index, now)
 	if !isElected {
-		load.DroppedShare = 0
+		load.Limits = admission.Limits{}
 	}
+	own.rateBits.Store(math.Float64bits(load.Rate))
 	own.droppedShareBits.Store(math.Float64bits(load.DroppedShare))
 	return isElected
 }
@@ -132,8 +135,8 @@ func (e *election) adjustHelperCount(now time.Duration) {
 type HostLoad struct {
 	// A connection with a pending login counts as free.
 	ConnectionCount, FreeConnectionCount, AcceptorCount int
-	// DroppedShare is the highest Load.DroppedShare of the acceptors.
-	DroppedShare      float64
+	// Limits are the strictest of the acceptors.
+	admission.Limits
 	pendingLoginCount int
 }
 
@@ -146,6 +149,9 @@ func (e *election) sumLoads(now time.Duration) HostLoad {
 			host.FreeConnectionCount += max(int(process.connectionLimit.Load())-connectionCount, 0)
 			host.pendingLoginCount += int(process.pendingLoginCount.Load())
 			host.DroppedShare = max(host.DroppedShare, math.Float64frombits(process.droppedShareBits.Load()))
+			if rate := math.Float64frombits(process.rateBits.Load()); rate > 0 && (host.Rate == 0 || rate < host.Rate) {
+				host.Rate = rate
+			}
 		}
 	}
 	return host

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/novellastream/chunkpay/internal/gateway/admission"
 )
 
 const testLimit = 19_744
@@ -118,10 +120,11 @@ func TestChurnLeavesSpareProcessesIdle(t *testing.T) {
 func TestOnlyLiveAcceptorsDropConnections(t *testing.T) {
 	h := newTestHost(t, 3)
 	h.loads[0].DroppedShare, h.loads[1].DroppedShare, h.loads[2].DroppedShare = 0.5, 0.25, 0.75
-	for _, expected := range []float64{0.5, 0.25} {
+	h.loads[0].Rate, h.loads[1].Rate, h.loads[2].Rate = 20, 30, 10
+	for _, expected := range []admission.Limits{{Rate: 20, DroppedShare: 0.5}, {Rate: 30, DroppedShare: 0.25}} {
 		h.runReviews(int(reviewTimeout / ReviewInterval))
-		if actual := h.election.sumLoads(h.now).DroppedShare; actual != expected {
-			t.Errorf("DroppedShare is %v, expected %v", actual, expected)
+		if actual := h.election.sumLoads(h.now).Limits; actual != expected {
+			t.Errorf("Limits are %+v, expected %+v", actual, expected)
 		}
 		h.stopped[0] = true
 	}

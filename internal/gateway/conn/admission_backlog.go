@@ -29,13 +29,13 @@ type cpuSampler struct {
 func (s *Server) IsBacklogged() bool {
 	l := s.listener
 	return s.cpuSampler.remainingBusyCount.Load() > 0 &&
-		int64(l.proxiedQueue.countWaiters()) > maxBacklogSeconds*l.admission.handshakeRate.Load()
+		int64(l.admissionQueue.countWaiters()) > maxBacklogSeconds*l.admission.handshakeRate.Load()
 }
 
-// sampleCPU is called once in SweepPeriod. It makes no system call while no viewer waits behind a proxy.
+// sampleCPU is called once in SweepPeriod. It makes no system call while no viewer waits for admission.
 func (s *Server) sampleCPU() {
 	c, now := &s.cpuSampler, time.Now()
-	if c.remainingBusyCount.Add(-1); s.listener.proxiedQueue.countWaiters() == 0 {
+	if c.remainingBusyCount.Add(-1); s.listener.admissionQueue.countWaiters() == 0 {
 		c.sampledAt = time.Time{}
 		return
 	}

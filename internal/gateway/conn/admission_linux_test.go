@@ -20,8 +20,7 @@ func TestThrottlingDelaysProxiedViewersButNoHealthCheck(t *testing.T) {
 	listener, served := gatewaytest.ListenOnLoopback(t), make(chan *acceptedConn, 1)
 	limited := newLimitListener(listener, 100, telemetry.NewMetrics(prometheus.NewRegistry()), func(c *acceptedConn) { served <- c })
 	limited.trustedProxies = []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}
-	limited.admission.applyShare = func(float64) error { return nil }
-	testutil.RequireNoError(t, limited.admission.setShare(0))
+	blockAdmission(&limited.admission, &limited.admissionQueue)
 	sendRequest := func(header string) {
 		socket := testutil.Must(net.Dial("tcp", listener.Addr().String()))
 		t.Cleanup(func() { socket.Close() })
@@ -47,7 +46,7 @@ func TestThrottlingDelaysProxiedViewersButNoHealthCheck(t *testing.T) {
 	check.Close()
 	sendRequest(clientHello)
 	testutil.RequireEqual(t, "admitted health checks with TLS", limited.admission.admittedCount.Load(), 2)
-	testutil.RequireNoError(t, limited.admission.setShare(1))
+	setRate(&limited.admission, 0)
 	for range 3 {
 		(<-served).Close()
 	}
@@ -58,14 +57,16 @@ func TestDirectViewersWaitIfTheKernelCannotDropSYNs(t *testing.T) {
 	listener, served := gatewaytest.ListenOnLoopback(t), make(chan *acceptedConn, 1)
 	limited := newLimitListener(listener, 100, telemetry.NewMetrics(prometheus.NewRegistry()), func(c *acceptedConn) { served <- c })
 	// The listener has no sink.
-	limited.admission.applyShare = func(share float64) error { return admission.FilterSYNs(listener, share, nil) }
-	testutil.RequireEqual(t, "the first failure is reported", limited.admission.setShare(0) != nil, true)
-	testutil.RequireNoError(t, limited.admission.setShare(0))
+	filterSYNs := func() error { return limited.admission.recordFilterResult(admission.FilterSYNs(listener, 0, nil)) }
+	testutil.RequireEqual(t, "the first failure is reported", filterSYNs() != nil, true)
+	testutil.RequireNoError(t, filterSYNs())
+	blockAdmission(&limited.admission, &limited.admissionQueue)
 
 	defer testutil.Must(net.Dial("tcp", listener.Addr().String())).Close()
 	limited.admitConnection(testutil.Must(listener.Accept()))
+	limited.admission.publishLimits(admission.Sample{QueuedCount: limited.admissionQueue.countWaiters()}, 1)
 	testutil.RequireEqual(t, "admitted percent", limited.admission.getPercent(), 0)
 	testutil.RequireEqual(t, "admitted viewers", limited.admission.admittedCount.Load(), 0)
-	testutil.RequireNoError(t, limited.admission.setShare(1))
+	setRate(&limited.admission, 0)
 	(<-served).Close()
 }

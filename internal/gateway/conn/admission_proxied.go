@@ -10,8 +10,8 @@ import (
 )
 
 // No SYN from a trusted proxy is dropped, since it may be a health check, and one that ends
-// with a reset never even reaches accept. The viewers among those connections wait in an
-// admissionQueue instead.
+// with a reset never even reaches accept. The viewers among those connections wait in the
+// admissionQueue, however many they are.
 const (
 	maxHealthCheckers  = 4096
 	tlsHandshakeRecord = 22
@@ -53,7 +53,7 @@ func (l *limitListener) recordHTTPRequest(c *acceptedConn, header []byte) {
 // begins with TLS, without a PROXY header, and its source has sent no health check. It must
 // precede readProxyHeader.
 func (l *limitListener) isPrivateViewer(c *acceptedConn) bool {
-	if !c.isFromProxy || l.admission.getShare() == 1 || l.healthCheckers.mayContain(c.source) {
+	if !c.isFromProxy || l.admission.getRate() == 0 || l.healthCheckers.mayContain(c.source) {
 		return false
 	}
 	var recordType [1]byte

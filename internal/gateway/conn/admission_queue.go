@@ -1,22 +1,25 @@
 package conn
 
 import (
-	"math/rand/v2"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/novellastream/chunkpay/protocol"
 )
 
 // admissionInterval is the time between two batches from an admissionQueue.
-const admissionInterval = 100 * time.Millisecond
+const admissionInterval = 50 * time.Millisecond
 
-// admissionQueue applies the admitted share to viewers whose SYN a proxy has accepted, or that no SYN filter has seen.
-// A waiting connection costs no packet and no CPU, whereas a refused one would spend its packets again.
-// Each second admits the share of those that wait. It is safe for concurrent use.
+// admissionQueue admits viewers through a token bucket. A waiting connection costs no packet and no CPU, whereas a
+// refused one would spend its packets again. It is safe for concurrent use.
 type admissionQueue struct {
-	getShare      func() float64
+	// getRate returns the connections to admit in a second, or 0 for no limit.
+	getRate       func() float64
 	admit, refuse func(*acceptedConn)
+
+	bucket rate.Limiter
 
 	mutex sync.Mutex
 	// waiting is ordered by its connections' queuedAt.
@@ -25,15 +28,30 @@ type admissionQueue struct {
 	draining bool
 }
 
+// takeToken reports whether the rate allows another connection now.
+func (q *admissionQueue) takeToken() bool {
+	limit := rate.Limit(q.getRate())
+	if limit == 0 {
+		return true
+	}
+	if limit != q.bucket.Limit() {
+		q.bucket.SetLimit(limit)
+		// The bucket holds a quarter of a second, so a late batch loses no token.
+		q.bucket.SetBurst(int(limit/4) + 2)
+	}
+	return q.bucket.Allow()
+}
+
 func (q *admissionQueue) enqueue(c *acceptedConn) {
-	if rand.Float64() < q.getShare() {
+	if q.takeToken() {
 		q.admit(c)
 		return
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	c.lease.queuedAt = time.Now()
-	if q.waiting = append(q.waiting, c); !q.draining {
+	q.waiting = append(q.waiting, c)
+	if !q.draining {
 		q.draining = true
 		go q.admitBatches()
 	}
@@ -47,23 +65,25 @@ func (q *admissionQueue) countWaiters() int {
 
 // admitBatches returns when no connection waits.
 func (q *admissionQueue) admitBatches() {
-	for credit := 0.0; q.continueDraining(); {
+	for q.continueDraining() {
 		time.Sleep(admissionInterval)
 		for q.evictOldestWaiter(protocol.AdmissionTimeout) {
 			continue
 		}
-		if share := q.getShare(); share < 1 {
-			credit += share * float64(q.countWaiters()) * admissionInterval.Seconds()
-		} else {
-			credit = float64(q.countWaiters())
+		for q.countWaiters() > 0 && q.takeToken() {
+			q.admitNewestWaiter()
 		}
-		for ; credit >= 1; credit-- {
-			if c := q.takeNewestWaiter(); c != nil && hasPeerClosed(c.Conn) {
-				q.refuse(c)
-			} else if c != nil {
-				q.admit(c)
-			}
+	}
+}
+
+// admitNewestWaiter skips the connections whose clients have given up.
+func (q *admissionQueue) admitNewestWaiter() {
+	for c := q.takeNewestWaiter(); c != nil; c = q.takeNewestWaiter() {
+		if !hasPeerClosed(c.Conn) {
+			q.admit(c)
+			return
 		}
+		q.refuse(c)
 	}
 }
 

@@ -27,7 +27,7 @@ func (s *Server) runElection(ctx context.Context) {
 func (s *Server) ReviewElection() {
 	load := acceptors.Load{
 		ConnectionCount: int(s.listener.openCount.Load()), PendingLoginCount: s.listener.sources.countConnections(),
-		DroppedShare: 1 - s.listener.admission.getShare(),
+		Limits: s.listener.admission.getLimits().Limits,
 	}
 	if s.isReady() {
 		load.ConnectionLimit = int(s.listener.limit)

@@ -72,7 +72,7 @@ type limitListener struct {
 	workers        workerPool
 	sources        sourceTable
 	admission      admissionControl
-	proxiedQueue   admissionQueue
+	admissionQueue admissionQueue
 	healthCheckers sourceSet
 }
 
@@ -96,7 +96,7 @@ func newLimitListener(listener net.Listener, limit int, metrics *telemetry.Metri
 	l.busyPool = newLeasePool(leaseCount*threadCount, minLoginTime, startHandshake)
 	l.helloPool = newLeasePool(leaseCount*threadCount, minHelloTime, func(c *acceptedConn) { go l.awaitHello(c) })
 	l.healthCheckPool = newLeasePool(leaseCount*threadCount, minLoginTime, l.workers.start)
-	l.proxiedQueue = admissionQueue{getShare: l.admission.getShare, admit: l.queueHandshake, refuse: l.refuseWaiter}
+	l.admissionQueue = admissionQueue{getRate: l.admission.getRate, admit: l.queueHandshake, refuse: l.refuseWaiter}
 	return l
 }
 
@@ -127,7 +127,7 @@ func (l *limitListener) acceptConnections(logger *slog.Logger) {
 
 // evictAnonymousConnection frees a slot for source, and reports whether a busy source or a proxy had one.
 func (l *limitListener) evictAnonymousConnection(source netip.Addr) bool {
-	return l.helloPool.evictOldestWaiter() || l.busyPool.evictOldestWaiter() || l.proxiedQueue.evictOldestWaiter(0) ||
+	return l.helloPool.evictOldestWaiter() || l.busyPool.evictOldestWaiter() || l.admissionQueue.evictOldestWaiter(0) ||
 		l.helloPool.evictOldestHolder(source) || l.busyPool.evictOldestHolder(source)
 }
 
@@ -147,15 +147,15 @@ func (l *limitListener) admitConnection(connection net.Conn) {
 	c := newAcceptedConn(connection, l, source)
 	c.isFromProxy = containsAddress(l.trustedProxies, address)
 	c.mayHaveProxyHeader = c.isFromProxy
-	if l.isPrivateViewer(c) || !c.isFromProxy && l.admission.lacksFilter.Load() {
-		l.proxiedQueue.enqueue(c)
+	if !c.isFromProxy || l.isPrivateViewer(c) {
+		l.queueViewer(c)
 		return
 	}
 	// A header that arrives late leaves its connection counted under the proxy.
 	if viewer := c.readProxyHeader(false); viewer != nil && findSource(viewer) != c.source {
 		// A health check names no viewer, or the proxy itself.
 		c.source = l.selectSource(address, viewer)
-		l.proxiedQueue.enqueue(c)
+		l.queueViewer(c)
 	} else if l.isHealthCheck(c) {
 		c.stopPolling()
 		l.sources.addConnection(c.source)
@@ -163,6 +163,11 @@ func (l *limitListener) admitConnection(connection net.Conn) {
 	} else {
 		l.queueHandshake(c)
 	}
+}
+
+func (l *limitListener) queueViewer(c *acceptedConn) {
+	l.admission.arrivedCount.Add(1)
+	l.admissionQueue.enqueue(c)
 }
 
 func (l *limitListener) queueHandshake(c *acceptedConn) {
@@ -192,7 +197,7 @@ func (l *limitListener) awaitHello(c *acceptedConn) {
 // countLogins returns the open connections with a login. Anyone can open the others, and a
 // new viewer replaces them, so they do not make a process full.
 func (l *limitListener) countLogins() int {
-	return max(int(l.openCount.Load())-l.sources.countConnections()-l.proxiedQueue.countWaiters(), 0)
+	return max(int(l.openCount.Load())-l.sources.countConnections()-l.admissionQueue.countWaiters(), 0)
 }
 
 func (l *limitListener) readOccupancy() float64 {

@@ -106,9 +106,6 @@ func NewServer(options Options) (*Server, error) {
 	s.ownSocket, _ = listener.(*net.TCPListener)
 	s.listener.trustedProxies = slices.Concat(cluster.Gateway.TrustedProxies, cluster.Gateway.ForwardingProxies)
 	s.listener.forwardingProxies, s.listener.logger = cluster.Gateway.ForwardingProxies, s.logger
-	s.listener.admission.applyShare = func(share float64) error {
-		return admission.FilterSYNs(s.ownSocket, share, s.listener.trustedProxies)
-	}
 	s.hub.ReadOccupancy = s.readOccupancy
 	s.hub.ScheduleFlush = s.driver.scheduleFlush
 	s.addGauges()
@@ -187,5 +184,5 @@ func (s *Server) GetConnectionLimit() int { return int(s.listener.limit) }
 // HasHandshakes reports whether any connection has no login yet.
 func (s *Server) HasHandshakes() bool { return s.listener.sources.hasConnections() }
 
-// IsThrottling reports whether admission control drops any new connections.
-func (s *Server) IsThrottling() bool { return s.listener.admission.getShare() < 1 }
+// IsThrottling reports whether admission control delays or drops new connections.
+func (s *Server) IsThrottling() bool { return s.listener.admission.getLimits().admittedShare < 1 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
-	"github.com/novellastream/chunkpay/internal/gateway/admission"
+	"github.com/novellastream/chunkpay/internal/gateway/admission/admissiontest"
 	"github.com/novellastream/chunkpay/internal/gateway/gatewaytest"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -24,12 +24,14 @@ func (f *hubFixture) connectAudience(prefix string, accountCount, connectionCoun
 
 // runProbes has the responsive viewers answer each probe after replyDelay, during a flash crowd.
 // It returns the lowest and the last admitted share.
-func (f *hubFixture) runProbes(controller *admission.Controller, duration, replyDelay time.Duration, responsive []*fakeViewer) (minShare, share float64) {
-	minShare, share = 1, 1-controller.DroppedShare
+func (f *hubFixture) runProbes(controller *admissiontest.Host, duration, replyDelay time.Duration, responsive []*fakeViewer) (minShare, share float64) {
+	const offeredCount = 5000
+	minShare = 1
 	for range duration / SweepPeriod {
-		sample := admission.Sample{AdmittedCount: int(5000 * share)}
-		sample.Path, sample.ViewerCount = f.prober.probeLatency(share < 1)
-		share = controller.Update(sample)
+		sample := controller.AdmitConnections(offeredCount)
+		sample.Path, sample.ViewerCount = f.prober.probeLatency(controller.Rate > 0)
+		controller.Update(sample)
+		share = min(float64(sample.AdmittedCount)/offeredCount, 1)
 		minShare = min(minShare, share)
 		time.Sleep(replyDelay)
 		f.Update(func() {
@@ -44,7 +46,7 @@ func (f *hubFixture) runProbes(controller *admission.Controller, duration, reply
 
 func TestCongestionThrottlesNewConnectionsUntilItEnds(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {
-		viewers, controller := f.connectAudience("viewer", 1000, 1), new(admission.Controller)
+		viewers, controller := f.connectAudience("viewer", 1000, 1), new(admissiontest.Host)
 		minShare, _ := f.runProbes(controller, time.Minute, lateProbeDelay, viewers)
 		testutil.RequireEqual(t, "share without congestion", minShare, 1)
 		if _, share := f.runProbes(controller, 20*time.Second, 2*lateProbeDelay, viewers); share > 0.02 {
@@ -58,7 +60,7 @@ func TestCongestionThrottlesNewConnectionsUntilItEnds(t *testing.T) {
 func TestShortQueueThrottlesOnlySoonAfterSaturation(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {
 		const queueDelay = (slowProbeDelay + lateProbeDelay) / 2
-		viewers, controller := f.connectAudience("viewer", 1000, 1), new(admission.Controller)
+		viewers, controller := f.connectAudience("viewer", 1000, 1), new(admissiontest.Host)
 		f.runProbes(controller, 20*time.Second, 2*lateProbeDelay, viewers)
 		_, share := f.runProbes(controller, time.Minute, 0, viewers)
 		testutil.RequireEqual(t, "share after the congestion", share, 1)
@@ -75,7 +77,7 @@ func TestFewAccountsCannotThrottleTheOthers(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {
 		// These 3% of the accounts hold every connection that they may, and answer no probe.
 		f.connectAudience("silent", 30, f.Settings.MaxAccountConnections)
-		minShare, _ := f.runProbes(new(admission.Controller), time.Hour, 0, f.connectAudience("viewer", 970, 1))
+		minShare, _ := f.runProbes(new(admissiontest.Host), time.Hour, 0, f.connectAudience("viewer", 970, 1))
 		testutil.RequireEqual(t, "lowest share", minShare, 1)
 	})
 }
@@ -86,14 +88,14 @@ func TestProbesFindTheFewViewersThatRemain(t *testing.T) {
 		for _, v := range viewers[minProbedViewerCount:] {
 			v.disconnect()
 		}
-		minShare, _ := f.runProbes(new(admission.Controller), 10*time.Minute, 0, viewers[:minProbedViewerCount])
+		minShare, _ := f.runProbes(new(admissiontest.Host), 10*time.Minute, 0, viewers[:minProbedViewerCount])
 		testutil.RequireEqual(t, "lowest share", minShare, 1)
 	})
 }
 
 func TestLastingLatenessBecomesNormal(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {
-		viewers, controller := f.connectAudience("distant", 200, 1), new(admission.Controller)
+		viewers, controller := f.connectAudience("distant", 200, 1), new(admissiontest.Host)
 		_, share := f.runProbes(controller, 2*time.Hour, 2*lateProbeDelay, viewers)
 		testutil.RequireEqual(t, "share", share, 1)
 	})

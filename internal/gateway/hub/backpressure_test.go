@@ -7,13 +7,14 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/gateway/admission"
+	"github.com/novellastream/chunkpay/internal/gateway/admission/admissiontest"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
 // saturateNetwork returns an audience that still sends frames, and has answered no probe for 20 s.
 func (f *hubFixture) saturateNetwork(viewerCount int) []*fakeViewer {
 	viewers := f.connectAudience("viewer", viewerCount, 1)
-	f.runProbes(new(admission.Controller), 20*time.Second, 0, viewers)
+	f.runProbes(new(admissiontest.Host), 20*time.Second, 0, viewers)
 	f.loseProbes(20*time.Second, viewers)
 	return viewers
 }
@@ -24,7 +25,7 @@ func (f *hubFixture) loseProbes(duration time.Duration, viewers []*fakeViewer) {
 		for _, v := range viewers {
 			v.send(&protocol.Pong{})
 		}
-		f.runProbes(new(admission.Controller), SweepPeriod, 0, nil)
+		f.runProbes(new(admissiontest.Host), SweepPeriod, 0, nil)
 	}
 }
 
@@ -48,11 +49,11 @@ func TestOutputWaitsForALongQueueAndThenLeavesGradually(t *testing.T) {
 		viewers := f.saturateNetwork(viewerCount)
 		f.requestBalances(viewers)
 		// The audience is silent while it awaits its replies.
-		f.runProbes(new(admission.Controller), stallSeconds*time.Second, 0, nil)
+		f.runProbes(new(admissiontest.Host), stallSeconds*time.Second, 0, nil)
 		count := countAnsweredViewers(viewers)
 		testutil.RequireEqual(t, "replies into the full queue", count, stallSeconds*trialReleaseCount)
 		for range releaseTime/SweepPeriod + 2 {
-			f.runProbes(new(admission.Controller), SweepPeriod, 0, viewers)
+			f.runProbes(new(admissiontest.Host), SweepPeriod, 0, viewers)
 			previousCount := count
 			if count = countAnsweredViewers(viewers); count-previousCount > viewerCount/int(releaseTime/SweepPeriod)+trialReleaseCount {
 				t.Fatalf("%d of %d replies have left in one period", count-previousCount, viewerCount)
@@ -68,7 +69,7 @@ func TestOutputWaitsForALongQueueAndThenLeavesGradually(t *testing.T) {
 func TestRelapsePostponesOutputSooner(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {
 		viewers := f.saturateNetwork(1000)
-		f.runProbes(new(admission.Controller), time.Minute, 0, viewers)
+		f.runProbes(new(admissiontest.Host), time.Minute, 0, viewers)
 		f.loseProbes(stallTime-2*SweepPeriod, viewers)
 		f.requestBalances(viewers)
 		testutil.RequireEqual(t, "answered viewers", countAnsweredViewers(viewers), 0)
@@ -96,7 +97,7 @@ func TestOutputOfANewConnectionDoesNotWait(t *testing.T) {
 func TestDeadConnectionsDelayNoOutputOfLiveOnes(t *testing.T) {
 	for _, liveCount := range []int{1, 10, 100} {
 		runHubTest(t, func(t *testing.T, f *hubFixture) {
-			dead, live, controller := f.connectAudience("dead", 2000, 1), f.connectAudience("live", liveCount, 1), new(admission.Controller)
+			dead, live, controller := f.connectAudience("dead", 2000, 1), f.connectAudience("live", liveCount, 1), new(admissiontest.Host)
 			f.runProbes(controller, 20*time.Second, 0, append(dead, live...))
 			// The dead viewers were not heard from just before their failure.
 			time.Sleep(livenessWindow)
@@ -114,7 +115,7 @@ func TestDeadConnectionsDelayNoOutputOfLiveOnes(t *testing.T) {
 func TestSaturationWithAShortQueuePostponesNoOutput(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {
 		viewers := f.connectAudience("viewer", 1000, 1)
-		f.runProbes(new(admission.Controller), 20*time.Second, 0, viewers)
+		f.runProbes(new(admissiontest.Host), 20*time.Second, 0, viewers)
 		for range 10 {
 			f.loseProbes(4*time.Second, viewers)
 			f.Update(func() {
@@ -145,7 +146,7 @@ func TestShortQueueSlowsTheRelease(t *testing.T) {
 		const viewerCount, periodCount = 1000, 10
 		viewers := f.saturateNetwork(viewerCount)
 		f.requestBalances(viewers)
-		f.runProbes(new(admission.Controller), periodCount*SweepPeriod, 2*maxQueueDelay, viewers)
+		f.runProbes(new(admissiontest.Host), periodCount*SweepPeriod, 2*maxQueueDelay, viewers)
 		count, maxCount := countAnsweredViewers(viewers), periodCount*(trialReleaseCount+viewerCount/int(queuedReleaseFactor*releaseTime/SweepPeriod))
 		if count > maxCount || count <= periodCount*trialReleaseCount {
 			t.Errorf("%d replies have left, expected more than the trials and at most %d", count, maxCount)
@@ -155,7 +156,7 @@ func TestShortQueueSlowsTheRelease(t *testing.T) {
 
 func TestReleasedOutputReplacesAPing(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {
-		viewers, controller := f.saturateNetwork(1000), new(admission.Controller)
+		viewers, controller := f.saturateNetwork(1000), new(admissiontest.Host)
 		f.requestBalances(viewers)
 		runSeconds := func(duration time.Duration, responsive []*fakeViewer) {
 			for range duration / SweepPeriod {

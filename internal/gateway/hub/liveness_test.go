@@ -6,6 +6,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/gateway/admission"
+	"github.com/novellastream/chunkpay/internal/gateway/admission/admissiontest"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -14,7 +15,7 @@ func TestConnectionsWithoutALoginDoNotThrottle(t *testing.T) {
 		for range 10 * minProbedViewerCount {
 			f.connect()
 		}
-		minShare, _ := f.runProbes(new(admission.Controller), time.Minute, 0, nil)
+		minShare, _ := f.runProbes(new(admissiontest.Host), time.Minute, 0, nil)
 		testutil.RequireEqual(t, "lowest share", minShare, 1)
 	})
 }
@@ -22,7 +23,7 @@ func TestConnectionsWithoutALoginDoNotThrottle(t *testing.T) {
 func TestFewAccountsDoNotThrottleAnEmptyProcess(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {
 		viewers := f.connectAudience("slow", 10, f.Settings.MaxAccountConnections)
-		minShare, _ := f.runProbes(new(admission.Controller), time.Minute, 2*lateProbeDelay, viewers)
+		minShare, _ := f.runProbes(new(admissiontest.Host), time.Minute, 2*lateProbeDelay, viewers)
 		testutil.RequireEqual(t, "lowest share", minShare, 1)
 	})
 }
@@ -31,7 +32,7 @@ func TestDeadConnectionsDoNotKeepViewersOut(t *testing.T) {
 	for name, liveCount := range map[string]int{"all are dead": 0, "a few are live": 10, "a tenth is live": 200, "half are live": 2000} {
 		t.Run(name, func(t *testing.T) {
 			runHubTest(t, func(t *testing.T, f *hubFixture) {
-				dead, live, controller := f.connectAudience("dead", 2000, 1), f.connectAudience("live", liveCount, 1), new(admission.Controller)
+				dead, live, controller := f.connectAudience("dead", 2000, 1), f.connectAudience("live", liveCount, 1), new(admissiontest.Host)
 				f.runProbes(controller, time.Minute, 0, append(dead, live...))
 				_, share := f.runProbes(controller, 45*time.Second, 0, live)
 				testutil.RequireEqual(t, "share 45 s after the failure", share, 1)
@@ -44,7 +45,7 @@ func TestDeadConnectionsDoNotKeepViewersOut(t *testing.T) {
 
 func TestLiveViewersWhoseProbesAreAllLostStillThrottle(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {
-		viewers, controller := f.connectAudience("viewer", 2*minProbedViewerCount, 1), new(admission.Controller)
+		viewers, controller := f.connectAudience("viewer", 2*minProbedViewerCount, 1), new(admissiontest.Host)
 		var share float64
 		for range 2 * time.Minute / SweepPeriod {
 			for _, v := range viewers {
@@ -77,8 +78,7 @@ func TestProbesOfConnectionsThatResetAreNotLate(t *testing.T) {
 func TestSlowAccountsThatSendOftenWeighOnlyTheirShare(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {
 		slow := f.connectAudience("slow", 100, 1)
-		viewers, controller := append(f.connectAudience("honest", 1900, 1), slow...), new(admission.Controller)
-		share := 1.0
+		viewers, controller := append(f.connectAudience("honest", 1900, 1), slow...), new(admissiontest.Host)
 		for second := range 120 {
 			for _, v := range slow {
 				v.send(&protocol.Pong{})
@@ -88,10 +88,10 @@ func TestSlowAccountsThatSendOftenWeighOnlyTheirShare(t *testing.T) {
 			if second >= 20 && second < 26 {
 				late = viewers
 			}
-			sample := admission.Sample{AdmittedCount: int(10 * share)}
-			sample.Path, sample.ViewerCount = f.runRound(share < 1, viewers, getRoundTrip(late, lateProbeDelay))
-			share = controller.Update(sample)
+			sample := controller.AdmitConnections(10)
+			sample.Path, sample.ViewerCount = f.runRound(controller.Rate > 0, viewers, getRoundTrip(late, lateProbeDelay))
+			controller.Update(sample)
 		}
-		testutil.RequireEqual(t, "share", share, 1)
+		testutil.RequireEqual(t, "limits", controller.Limits, admission.Limits{})
 	})
 }
