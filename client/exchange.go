@@ -43,7 +43,7 @@ func (c *Client) handleWelcome(welcome Welcome, isRenewal bool, now time.Time) e
 		c.swarm.announceAgain(now.Add(rand.N(reannounceSpread)))
 	}
 	if isRenewal {
-		c.swarm.tickets.recordConnection(now) // The new login may list a title that was refused.
+		c.swarm.renewTickets(now)
 	}
 	c.welcome = welcome
 	return nil

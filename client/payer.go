@@ -349,6 +349,13 @@ func (p *Payer) SetPeer(peer PeerID) {
 	p.peer = peer
 }
 
+// SetNotify replaces the callback of NewPayer, for a pair that another part of the application takes over.
+func (p *Payer) SetNotify(notify func()) {
+	p.opener.env.mutex.Lock()
+	defer p.opener.env.mutex.Unlock()
+	p.notify = notify
+}
+
 // Close ends a pair whose payee has confirmed the last payment, or that never connected. It
 // releases the commitments that were not taken.
 func (p *Payer) Close() { p.lockAndClose(false) }

@@ -34,7 +34,11 @@ type swarm struct {
 	deferredRequests []func(now time.Time)
 	report           Report
 	outcomes         []protocol.Outcome
-	tickets          ticketRenewer
+	// earlierReports holds the encoded reports on the published title, once another has been announced.
+	earlierReports []byte
+	tickets        ticketRenewer
+	// nextTickets is nil unless PrepareTitle has named a title that has not been announced since.
+	nextTickets *ticketRenewer
 	// signals and releases hold encoded messages. Only releases outlive a connection.
 	signals, releases [][]byte
 	// signalDeadline is zero if signals is empty.
@@ -52,7 +56,8 @@ func (a *timedAnnounce) extrapolatePosition(now time.Time) uint32 {
 }
 
 // Announce sets what the tracker knows of the viewer; the client fills in Nonce.
-// A new title is sent at once, and an empty one, which leaves the swarm, within 1 s. A seek, a new rendition,
+// A new title is sent at once, and an empty one, which leaves the swarm, within 1 s. A title
+// whose ticket PrepareTitle has fetched, a seek, a new rendition,
 // or upload capacity that appears or ends, joins the periodic frame. Other changes
 // wait for the next frame, so frequent calls cost nothing.
 func (c *Client) Announce(announce Announce) error {
@@ -63,20 +68,26 @@ func (c *Client) Announce(announce Announce) error {
 	defer c.mutex.Unlock()
 	now := time.Now()
 	c.swarm.setAnnounce(announce, now)
-	c.scheduleAt(c.swarm.announceDeadline, now)
+	if c.scheduleAt(c.swarm.announceDeadline, now); len(c.callbacks) > 0 {
+		c.schedule(now)
+	}
 	return nil
 }
 
 func (s *swarm) setAnnounce(announce Announce, now time.Time) {
 	published := &s.published
+	if announce.Title != "" && announce.Title != s.announce.Title {
+		s.changeTitle(&announce, now)
+	}
 	s.announce, s.announceChanged = timedAnnounce{announce, now}, true
 	positionError := int64(announce.Position) - int64(published.extrapolatePosition(now))
 	switch {
 	case announce.Title == "" && published.Title != "":
 		s.announceDeadline = findEarliest(s.announceDeadline, now.Add(withdrawalDelay))
-	case announce.Title != published.Title:
+	case announce.Title != published.Title && !s.canDeferTitle(&announce, now):
 		s.announceDeadline = now
-	case announce.Rendition != published.Rendition || announce.Entitlement != published.Entitlement,
+	case announce.Title != published.Title,
+		announce.Rendition != published.Rendition || announce.Entitlement != published.Entitlement,
 		(announce.SpareKbps == 0) != (published.SpareKbps == 0),
 		max(positionError, -positionError) > positionTolerance:
 		s.announceDeadline = findEarliest(s.announceDeadline, s.env.times.PeriodicAt())
@@ -152,7 +163,7 @@ func (s *swarm) findPeers(count int, now time.Time) {
 func (s *swarm) recordConnection(now time.Time) {
 	s.signals, s.signalDeadline = nil, time.Time{}
 	s.announceAgain(now)
-	s.tickets.recordConnection(now)
+	s.renewTickets(now)
 }
 
 // findDeadline returns when a message of the swarm forces a frame, or zero.
@@ -163,6 +174,7 @@ func (s *swarm) findDeadline(now time.Time) time.Time {
 // startDeferredRequests adds the requests that wait for a frame to one that is being sent.
 func (s *swarm) startDeferredRequests(now time.Time) {
 	s.tickets.startDueRenewal(now)
+	s.startNextTicketRenewal(now)
 	if s.published.Title != "" {
 		s.findPeers(s.deferredCandidateCount, now)
 	}
@@ -174,15 +186,17 @@ func (s *swarm) startDeferredRequests(now time.Time) {
 
 // hasDeferredWork reports whether a message of the swarm waits for the periodic frame.
 func (s *swarm) hasDeferredWork() bool {
-	return s.deferredCandidateCount+len(s.deferredRequests)+len(s.releases) > 0 || s.tickets.isRenewalDue(s.env.times.PeriodicAt())
+	periodicAt := s.env.times.PeriodicAt()
+	return s.deferredCandidateCount+len(s.deferredRequests)+len(s.releases) > 0 ||
+		s.tickets.isRenewalDue(periodicAt) || s.isNextTicketDue(periodicAt)
 }
 
 // appendMessages appends the messages that have no reply. The announcement
 // precedes the others, because offers and FindPeers depend on it.
 func (s *swarm) appendMessages(frame []byte, nonce payword.Nonce, now time.Time) []byte {
-	if s.published.Title != "" && s.published.Title != s.announce.Title {
-		// The gateway attributes a report to the title that is announced when it arrives.
-		frame = s.appendReport(frame)
+	frame, s.earlierReports = append(frame, s.earlierReports...), nil
+	if s.published.Title != "" && s.announce.Title == "" {
+		frame = s.appendReport(frame) // The gateway attributes it to the title that is announced when it arrives.
 	}
 	if s.announceChanged {
 		s.tickets.recordAnnounce(&s.announce.Announce, s.announce.Title != s.published.Title, now)

@@ -14,6 +14,8 @@ const ticketRenewalMargin = 2 * ExchangeInterval
 // Ticket is a viewer's ticket, with what it needs to check those of others. It is immutable.
 type Ticket struct {
 	protocol.TicketIssued
+	// Generator is zero unless PrepareTitle or RequestGenerators has been called.
+	Generator  protocol.TitleGenerator
 	receivedAt time.Time
 }
 
@@ -29,12 +31,15 @@ func (t *Ticket) Covers(title protocol.TitleDigest, isPremium bool, now time.Tim
 	return t != nil && t.Ticket.Title == title && (t.Ticket.Premium || !isPremium) && t.ServiceTime(now).Unix() < t.Ticket.ExpiresAt
 }
 
-// ticketRenewer keeps a ticket for the announced title, unless Config.PeerKey is zero.
+// ticketRenewer keeps a ticket for the announced title or for the prepared one, unless Config.PeerKey is zero.
 type ticketRenewer struct {
 	env *environment
 
 	current *Ticket
-	// title and isPremium describe the last announcement that was sent.
+	// isForNextTitle marks the renewer of PrepareTitle, whose tickets no handler receives.
+	isForNextTitle, needsGenerator bool
+	// titleName, its digest title, and isPremium describe the ticket that is needed.
+	titleName string
 	title     protocol.TitleDigest
 	isPremium bool
 	isNeeded  bool
@@ -75,11 +80,15 @@ func (r *ticketRenewer) recordAnnounce(announce *Announce, isNewTitle bool, now 
 		return
 	}
 	if isNewTitle {
-		r.title, r.refusalCount = protocol.DigestTitle(announce.Title), 0
+		r.setTitle(announce.Title)
 	}
 	if r.isPremium = announce.Premium; r.refusalCount == 0 && !r.current.Covers(r.title, r.isPremium, now) {
 		r.renewAt, r.dueAt = now, now
 	}
+}
+
+func (r *ticketRenewer) setTitle(title string) {
+	r.titleName, r.title, r.refusalCount = title, protocol.DigestTitle(title), 0
 }
 
 // recordConnection renews the ticket, since its reply names the connection's address.
@@ -103,16 +112,22 @@ func (r *ticketRenewer) startDueRenewal(now time.Time) {
 		return
 	}
 	r.isRequested = true
-	issued := new(Ticket)
-	r.env.requests.startRequest(now, &protocol.IssueTicket{Key: r.env.config.PeerKey}, &issued.TicketIssued, func(timing Timing, refusal *Error) {
-		r.isRequested, issued.receivedAt = false, timing.DoneAt
+	issued := new(protocol.TitleTicketIssued)
+	var request, reply Message = &protocol.IssueTicket{Key: r.env.config.PeerKey}, &issued.TicketIssued
+	if r.needsGenerator {
+		request, reply = &protocol.IssueTitleTicket{Key: r.env.config.PeerKey, Title: r.titleName, Premium: r.isPremium}, issued
+	}
+	r.env.requests.startRequest(now, request, reply, func(timing Timing, refusal *Error) {
+		r.isRequested = false
 		if refusal != nil {
+			// Only another login can change a final refusal of a title that the viewer has not even announced.
+			r.isNeeded = r.isNeeded && (!r.isForNextTitle || refusal.Reason.Retryable())
 			r.refusalCount, r.lastRefusal = r.refusalCount+1, refusal
 			r.renewAt = timing.DoneAt.Add(refusalBackoff.drawDelay(r.refusalCount, 0))
 			r.dueAt = r.renewAt.Add(ExchangeInterval)
 			return
 		}
-		r.install(issued)
+		r.install(&Ticket{TicketIssued: issued.TicketIssued, Generator: issued.Generator, receivedAt: timing.DoneAt})
 	})
 }
 
@@ -120,10 +135,13 @@ func (r *ticketRenewer) install(issued *Ticket) {
 	now := issued.receivedAt
 	lifetime := max(time.Duration(issued.Ticket.ExpiresAt-issued.IssuedAt)*time.Second, time.Second)
 	delay := max(lifetime-ticketRenewalMargin, lifetime/2)
-	if r.current == nil {
+	if r.current == nil && !r.isForNextTitle {
 		delay = rand.N(delay) // Viewers that join together would otherwise renew together.
 	}
 	r.current, r.refusalCount, r.renewAt, r.dueAt = issued, 0, now.Add(delay), now.Add(lifetime)
+	if r.isForNextTitle {
+		return
+	}
 	if !issued.Covers(r.title, r.isPremium, now) {
 		// The announcement changed while the request was in flight, or was refused.
 		r.renewAt, r.dueAt = now, now.Add(time.Second)

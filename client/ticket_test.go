@@ -140,7 +140,7 @@ func TestRenewTicketWaitsUntilTheTicketIsAMinuteOld(t *testing.T) {
 func TestTicketExpiresByTheServiceClock(t *testing.T) {
 	// The device's clock is decades ahead of the service's.
 	now, title := time.Now(), protocol.DigestTitle("title")
-	ticket := &Ticket{protocol.TicketIssued{IssuedAt: 1000, Ticket: protocol.Ticket{Title: title, ExpiresAt: 1600}}, now}
+	ticket := &Ticket{TicketIssued: protocol.TicketIssued{IssuedAt: 1000, Ticket: protocol.Ticket{Title: title, ExpiresAt: 1600}}, receivedAt: now}
 	testutil.RequireEqual(t, "valid after 599 s", ticket.Covers(title, false, now.Add(599*time.Second)), true)
 	testutil.RequireEqual(t, "valid after 600 s", ticket.Covers(title, false, now.Add(600*time.Second)), false)
 }

@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"io"
 	"strings"
@@ -267,14 +268,10 @@ func (c *Conn) applyMessage(message protocol.RawMessage) protocol.Message {
 	case protocol.TypeJoin:
 		return c.applyJoin(DecodeMessage[protocol.Join](message))
 	case protocol.TypeIssueTicket:
-		now := time.Now()
-		issued := &protocol.TicketIssued{IssuedAt: now.Unix(), Peer: c.ID, Ticket: protocol.Ticket{
-			Account: c.Account, Key: DecodeMessage[protocol.IssueTicket](message).Key, Title: protocol.DigestTitle(c.Announce.Title),
-			Premium: c.Announce.Premium, ExpiresAt: now.Add(protocol.MaxTicketLifetime).Unix(),
-		}}
-		issued.Keys = []protocol.TicketKey{protocol.TicketKey(s.signingKey.Public().(ed25519.PublicKey))}
-		issued.Ticket.Sign(s.signingKey)
-		return issued
+		key := DecodeMessage[protocol.IssueTicket](message).Key
+		return &c.issueTicket(&protocol.IssueTitleTicket{Key: key, Title: c.Announce.Title, Premium: c.Announce.Premium}).TicketIssued
+	case protocol.TypeIssueTitleTicket:
+		return c.issueTicket(DecodeMessage[protocol.IssueTitleTicket](message))
 	case protocol.TypeSignal:
 		if signal := DecodeMessage[protocol.Signal](message); signal.Peer < protocol.PeerID(len(s.Conns)) {
 			s.Conns[signal.Peer].Push(&protocol.Signal{Peer: c.ID, Account: c.Account, Kind: signal.Kind, Payload: signal.Payload})
@@ -325,6 +322,18 @@ func (c *Conn) applyMessage(message protocol.RawMessage) protocol.Message {
 }
 
 // applyLogin accepts "name" and "name/suffix" as tokens of the account name.
+func (c *Conn) issueTicket(request *protocol.IssueTitleTicket) *protocol.TitleTicketIssued {
+	signingKey, now := c.service.signingKey, time.Now()
+	issued := protocol.TicketIssued{IssuedAt: now.Unix(), Peer: c.ID, Ticket: protocol.Ticket{
+		Account: c.Account, Key: request.Key, Title: protocol.DigestTitle(request.Title),
+		Premium: request.Premium, ExpiresAt: now.Add(protocol.MaxTicketLifetime).Unix(),
+	}}
+	issued.Keys = []protocol.TicketKey{protocol.TicketKey(signingKey.Public().(ed25519.PublicKey))}
+	issued.Ticket.Sign(signingKey)
+	// Any 32 bytes are a point of the curve or of its twist.
+	return &protocol.TitleTicketIssued{TicketIssued: issued, Generator: sha256.Sum256([]byte(request.Title))}
+}
+
 func (c *Conn) applyLogin(token string) protocol.Message {
 	if token == "invalid" {
 		return protocol.NewError(protocol.CodeUnauthenticated)

@@ -161,7 +161,8 @@ func (t *Table) ChargeMessage(sender *Account, message protocol.RawMessage) *pro
 	switch {
 	case IsLedgerRequest(message):
 		return t.Charge(sender, LedgerResource, 1+len(message)/bytesPerLedgerToken)
-	case message.Type() == protocol.TypeHello, message.Type() == protocol.TypeIssueTicket:
+	case message.Type() == protocol.TypeHello, message.Type() == protocol.TypeIssueTicket,
+		message.Type() == protocol.TypeIssueTitleTicket:
 		return t.Charge(sender, SwarmResource, SignatureCost)
 	case message.Type() == protocol.TypePong:
 		return nil

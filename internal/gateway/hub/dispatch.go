@@ -99,6 +99,8 @@ func (h *Hub) handleSwarmMessage(v *viewer, message protocol.RawMessage) *protoc
 		return h.joins.handleJoin(v, message)
 	case protocol.TypeIssueTicket:
 		return h.tickets.handleIssueTicket(v, message)
+	case protocol.TypeIssueTitleTicket:
+		return h.tickets.handleIssueTitleTicket(v, message)
 	case protocol.TypeFindSeedRange:
 		return h.searches.handleFindSeedRange(v, message)
 	case protocol.TypeReleaseOpen:

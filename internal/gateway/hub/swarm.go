@@ -44,18 +44,25 @@ func (r *swarmRegistrar) handleAnnounce(v *viewer, message protocol.RawMessage) 
 
 // checkAccess reports why v may not join the swarm that it announces, if so.
 func (r *swarmRegistrar) checkAccess(v *viewer, announce *protocol.Announce) *protocol.Error {
-	switch {
-	case !v.peersEnabled:
-		return protocol.NewError(protocol.CodeDisabled)
-	case !v.allowsTitle(announce.Title):
-		return protocol.Errorf(protocol.CodeForbidden, "the login token does not list title %q", announce.Title)
-	case !announce.Premium:
-		return nil
+	switch refusal := v.checkTitleAccess(announce.Title); {
+	case refusal != nil, !announce.Premium:
+		return refusal
 	case announce.Entitlement.ExpiresAt <= v.entitlementExpiresAt && !r.hub.hasEntitlementExpired(v):
 		// An entitlement that lasts at least as long has already been verified on this connection.
 		return nil
 	}
 	return r.verifyEntitlement(v, announce.Entitlement)
+}
+
+// checkTitleAccess reports why v may not exchange title with other viewers, if so.
+func (v *viewer) checkTitleAccess(title string) *protocol.Error {
+	switch {
+	case !v.peersEnabled:
+		return protocol.NewError(protocol.CodeDisabled)
+	case !v.allowsTitle(title):
+		return protocol.Errorf(protocol.CodeForbidden, "the login token does not list title %q", title)
+	}
+	return nil
 }
 
 func (r *swarmRegistrar) verifyEntitlement(v *viewer, entitlement payword.Entitlement) *protocol.Error {

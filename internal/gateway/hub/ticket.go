@@ -25,10 +25,12 @@ type ticketIssuer struct {
 	unsignedTickets []unsignedTicket
 	// deferredRequests wait for accessPolicy.awaitsFrozenList to become false.
 	deferredRequests []ticketRequest
+	generators       generatorCache
 }
 
+// ticketRequest has an empty Title if it is a protocol.IssueTicket.
 type ticketRequest struct {
-	protocol.IssueTicket
+	protocol.IssueTitleTicket
 	viewer *viewer
 	id     uint32
 }
@@ -38,7 +40,7 @@ func (t *ticketIssuer) handleIssueTicket(v *viewer, message protocol.RawMessage)
 	if refusal := message.Decode(&request); refusal != nil {
 		return refusal
 	}
-	return t.issueTicket(ticketRequest{request, v, message.RequestID()})
+	return t.issueTicket(ticketRequest{protocol.IssueTitleTicket{Key: request.Key}, v, message.RequestID()})
 }
 
 func (t *ticketIssuer) retryDeferredRequests() {
@@ -58,7 +60,8 @@ func (t *ticketIssuer) retryDeferredRequests() {
 // than the viewer's login or entitlement.
 func (t *ticketIssuer) issueTicket(request ticketRequest) *protocol.Error {
 	v := request.viewer
-	if refusal := v.checkMembership(); refusal != nil {
+	title, isPremium, refusal := request.resolveTitle()
+	if refusal != nil {
 		return refusal
 	}
 	if t.hub.access.awaitsFrozenList(v.account.ID) {
@@ -72,7 +75,7 @@ func (t *ticketIssuer) issueTicket(request ticketRequest) *protocol.Error {
 		}
 	}
 	ticket := protocol.Ticket{
-		Account: v.account.ID, Key: request.Key, Title: protocol.DigestTitle(v.membership.Announce.Title), Premium: v.membership.Announce.Premium,
+		Account: v.account.ID, Key: request.Key, Title: protocol.DigestTitle(title), Premium: isPremium,
 		ExpiresAt: min(t.hub.wallTime.Add(protocol.MaxTicketLifetime).Unix(), v.loginExpiresAt),
 	}
 	if ticket.Premium {
@@ -81,7 +84,7 @@ func (t *ticketIssuer) issueTicket(request ticketRequest) *protocol.Error {
 		}
 		ticket.ExpiresAt = min(ticket.ExpiresAt, v.entitlementExpiresAt)
 	}
-	unsigned := unsignedTicket{v, request.id, ticket}
+	unsigned := unsignedTicket{v, request.id, ticket, request.Title != ""}
 	if v.awaitsTicket, t.unsignedTickets = true, append(t.unsignedTickets, unsigned); len(t.unsignedTickets) == protocol.MaxTicketsPerSignature {
 		t.flushTickets()
 	}
@@ -94,6 +97,8 @@ type unsignedTicket struct {
 	viewer    *viewer
 	requestID uint32
 	ticket    protocol.Ticket
+	// needsGenerator selects the reply protocol.TitleTicketIssued.
+	needsGenerator bool
 }
 
 // flushDueTickets calls flushTickets if a ticket has no other reply to wait for.
@@ -121,6 +126,12 @@ func (t *ticketIssuer) sendTickets(batch []unsignedTicket) {
 	protocol.SignTickets(t.hub.PeerTicketKey, tickets...)
 	keys := []protocol.TicketKey{protocol.TicketKey(t.hub.PeerTicketKey.Public().(ed25519.PublicKey))}
 	for _, signed := range batch {
-		t.hub.outbox.sendMessage(signed.viewer, signed.requestID, &protocol.TicketIssued{Ticket: signed.ticket, IssuedAt: t.hub.wallTime.Unix(), Peer: signed.viewer.peer, Keys: keys})
+		issued := &protocol.TicketIssued{Ticket: signed.ticket, IssuedAt: t.hub.wallTime.Unix(), Peer: signed.viewer.peer, Keys: keys}
+		var reply protocol.Message = issued
+		if signed.needsGenerator {
+			generator := t.generators.getGenerator(t.hub.PeerTicketKey, signed.ticket.Title)
+			reply = &protocol.TitleTicketIssued{TicketIssued: *issued, Generator: generator}
+		}
+		t.hub.outbox.sendMessage(signed.viewer, signed.requestID, reply)
 	}
 }

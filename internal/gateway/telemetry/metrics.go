@@ -16,7 +16,7 @@ var (
 	requestTypeNames = map[protocol.Type]string{
 		protocol.TypeHello: "hello", protocol.TypeAnnounce: "announce", protocol.TypeFindPeers: "find_peers",
 		protocol.TypeSignal: "signal", protocol.TypePong: "pong", protocol.TypeReport: "report", protocol.TypeIssueTicket: "issue_ticket",
-		protocol.TypeOutcomes: "outcomes", protocol.TypePackedRedeem: "redeem",
+		protocol.TypeOutcomes: "outcomes", protocol.TypePackedRedeem: "redeem", protocol.TypeIssueTitleTicket: "issue_ticket",
 		protocol.TypeStartSession: "start_session", protocol.TypeOpen: "open", protocol.TypeRedeem: "redeem",
 		protocol.TypeGetBalance: "get_balance", protocol.TypeSpend: "spend",
 		protocol.TypeGetEntitlement: "get_entitlement", protocol.TypePurchase: "purchase", protocol.TypeRetireHandles: "retire_handles",
