@@ -34,6 +34,7 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [What the router does when a leader goes silent](decisions/unknown-outcomes.md)
 - [Settings in every shard](decisions/settings-in-every-shard.md)
 - [What ledger version 5 costs](decisions/cost-of-version-5.md)
+- [Billing behind an interface of the ledger](decisions/billing-behind-hooks.md)
 
 ## Replication
 

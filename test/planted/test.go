@@ -19,11 +19,11 @@ func RequireCaughtByAny(t testing.TB, bug Bug, failurePattern string, argumentLi
 	t.Helper()
 	commonArguments := []string{"test", "-vet=off", "-overlay", WriteOverlay(t, bug)}
 	var output []byte
-	for _, arguments := range argumentLists {
+	for index, arguments := range argumentLists {
 		command := exec.CommandContext(t.Context(), "go", slices.Concat(commonArguments, arguments)...)
 		output, _ = command.CombinedOutput() // The output says why it failed.
 		if failure := regexp.MustCompile(failurePattern).Find(output); failure != nil {
-			t.Logf("%s", failure)
+			t.Logf("run %d of at most %d: %s", index+1, len(argumentLists), failure)
 			return
 		}
 	}
