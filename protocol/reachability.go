@@ -118,3 +118,12 @@ func predictFromSymmetric(receiver NATKind) Connectivity {
 	}
 	return ConnectivityUnlikely
 }
+
+// NeedsOpenUploader reports whether a viewer can connect to no uploaders but open ones.
+func (r Reachability) NeedsOpenUploader() bool { return r.NAT == NATSymmetric && !r.HasIPv6 }
+
+// TestsFilter reports whether a pair of the two viewers connects only if the receiver is NATOpen. Its
+// result is then evidence of the receiver's filter, which a browser cannot measure.
+func TestsFilter(sender, receiver Reachability) bool {
+	return sender.NAT == NATSymmetric && (!sender.HasIPv6 || receiver.HasIPv4 && !receiver.HasIPv6)
+}

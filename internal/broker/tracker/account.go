@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // account is the state that the members of one account share. It outlives them by at
@@ -19,8 +20,11 @@ type account struct {
 	// listedCount members are in the lists of a swarm, and preferredCount of them not in lastTier.
 	listedCount, preferredCount uint8
 	// isQueued is true while the account is in accountTable.expiryQueue.
-	isQueued    bool
-	memberCount int32
+	isQueued bool
+	// reachability and addressLabel are those of its last announcement.
+	reachability protocol.Reachability
+	addressLabel uint32
+	memberCount  int32
 	// idleSince is when memberCount last became 0.
 	idleSince time.Duration
 	// demand is what its reports add to the demand of all swarms, and seeded what its ranges subtract.

@@ -29,8 +29,6 @@ const (
 	initialCreditedKbps, creditedKbpsGrowth, maxSpareKbps = 8000, 24_000, 50_000
 	// minAmpleKbps is the spare capacity that a new downloader needs.
 	minAmpleKbps = 2000
-	// sameNetworkFactor multiplies the score of an uploader with the requester's label.
-	sameNetworkFactor = 8
 	// minNegativeClassWeight is the net negative weight from which an account ranks below
 	// saturated ones. It exceeds the weight of any one vote.
 	minNegativeClassWeight = failedWeight + 0.5
@@ -87,9 +85,9 @@ func (a *account) computeCreditLimit() float64 {
 	return min(limit, maxSpareKbps)
 }
 
-// computeCreditedKbps returns the spare capacity of a listed member, up to its share of accountKbps.
-func (m *Member) computeCreditedKbps(accountKbps float64) float64 {
-	return min(float64(m.spareKbps), accountKbps/float64(m.account.listedCount))
+// computeCreditedKbps returns spareKbps of a listed member, up to its share of accountKbps.
+func (m *Member) computeCreditedKbps(spareKbps uint32, accountKbps float64) float64 {
+	return min(float64(spareKbps), accountKbps/float64(m.account.listedCount))
 }
 
 // recordIntroduction counts an introduction of a. isOfferExpected also makes it unresolved.
@@ -109,6 +107,9 @@ const (
 	negativeWeightClass
 	saturatedClass
 	suspectClass
+	// These two are unlikely to connect to the requester. The first is unproven.
+	unlikelyClass
+	unlikelyProvenClass
 	// limitedClass has little spare capacity, or is unproven and has no room in its window.
 	limitedClass
 	trialClass
@@ -130,25 +131,25 @@ func compareRanks(a, b rank) int {
 }
 
 // rankHolder returns the rank of an uploader that holds the next chunk of requester.
-func rankHolder(uploader, requester *Member, now time.Duration) rank {
+func rankHolder(uploader, requester *Member, path route, now time.Duration) rank {
 	introductionCount := float64(max(uploader.account.introducedUntil-now, 0)) / float64(introductionDecay)
-	creditedKbps := uploader.computeCreditedKbps(uploader.account.computeCreditLimit())
-	score := creditedKbps / (1 + introductionCount)
-	if uploader.network != 0 && uploader.network == requester.network {
-		score *= sameNetworkFactor
-	}
-	return rank{classifyHolder(uploader, creditedKbps, requester.account, now), score}
+	creditedKbps := uploader.computeCreditedKbps(path.spareKbps, uploader.account.computeCreditLimit())
+	score := creditedKbps * path.computeScoreFactor(uploader, requester) / (1 + introductionCount)
+	return rank{classifyHolder(uploader.account, path, creditedKbps, requester.account, now), score}
 }
 
-func classifyHolder(uploader *Member, creditedKbps float64, requester *account, now time.Duration) class {
-	a := uploader.account
+func classifyHolder(a *account, path route, creditedKbps float64, requester *account, now time.Duration) class {
 	switch isProven := a.standing == protocol.StandingProven; {
 	case -a.computeNetWeight() >= minNegativeClassWeight, a.hasFailedFor(requester):
 		return negativeWeightClass
-	case uploader.spareKbps < minIndexedKbps:
+	case path.spareKbps < minIndexedKbps:
 		return saturatedClass
 	case a.standing == protocol.StandingSuspect:
 		return suspectClass
+	case path.connectivity == protocol.ConnectivityUnlikely && isProven:
+		return unlikelyProvenClass
+	case path.connectivity == protocol.ConnectivityUnlikely:
+		return unlikelyClass
 	case creditedKbps < minAmpleKbps, !isProven && !a.hasWindowRoom(now):
 		return limitedClass
 	case !isProven:

@@ -44,6 +44,8 @@ type reputation struct {
 	// positiveWeight, negativeWeight and standing are the result of the last evaluation.
 	positiveWeight, negativeWeight float32
 	standing                       protocol.Standing
+	// openWeight is the net weight of the votes that tested the filter of its NAT.
+	openWeight float32
 	// positiveCastCount and negativeCastCount count its votes that other accounts hold.
 	positiveCastCount, negativeCastCount int32
 	// presentSince is the origin of its active time. searchedUntil is a leaky bucket, which each of
@@ -59,6 +61,7 @@ type vote struct {
 	// castAtSeconds is in the tracker's time.
 	castAtSeconds uint32
 	result        protocol.PairResult
+	route         voteRoute
 }
 
 // getCastCount returns the counter of the reporter that includes v.
@@ -133,17 +136,31 @@ func (r *reputation) addVote(added vote, now time.Duration) {
 	r.votes = append(r.votes, added)
 }
 
+// sumVotes sets the weights of r, and the time of its next evaluation.
+func (r *reputation) sumVotes(now time.Duration) {
+	r.positiveWeight, r.negativeWeight, r.openWeight, r.nextEvaluationAt = 0, 0, 0, now+undisputedInterval
+	for _, v := range r.votes {
+		weight := v.computeWeight(now)
+		switch {
+		case v.result == protocol.PairServed:
+			r.positiveWeight += weight
+		case v.result == protocol.PairUnused && v.route != ordinaryRoute:
+			// Most honest pairs on such a route do not connect.
+			weight = -weight
+		default:
+			r.negativeWeight, r.nextEvaluationAt = r.negativeWeight+weight, now+disputedInterval
+			weight = -weight
+		}
+		if v.route == fromSymmetricRoute {
+			r.openWeight += weight
+		}
+	}
+}
+
 // evaluateAccount sets the standing of a from the present weights of its votes.
 func (t *Tracker) evaluateAccount(a *account, now time.Duration) {
 	a.removeVotes(func(v vote) bool { return v.computeAge(now) >= voteLifetime })
-	a.positiveWeight, a.negativeWeight, a.nextEvaluationAt = 0, 0, now+undisputedInterval
-	for _, v := range a.votes {
-		if v.result == protocol.PairServed {
-			a.positiveWeight += v.computeWeight(now)
-		} else {
-			a.negativeWeight, a.nextEvaluationAt = a.negativeWeight+v.computeWeight(now), now+disputedInterval
-		}
-	}
+	a.sumVotes(now)
 	if a.standing == protocol.StandingSuspect {
 		delete(t.suspects, a)
 	}
@@ -174,7 +191,7 @@ func (t *Tracker) RecordOutcome(reporter *Member, outcome protocol.Outcome, now 
 			uploader.unresolvedUntil -= unresolvedDecay
 		}
 	}
-	uploader.addVote(vote{reporter.account, uint32(now / time.Second), outcome.Result}, now)
+	uploader.addVote(vote{reporter.account, uint32(now / time.Second), outcome.Result, classifyVoteRoute(uploader, reporter)}, now)
 	t.evaluateAccount(uploader, now)
 }
 

@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -9,8 +10,11 @@ import (
 )
 
 const (
-	// maxScanCount bounds the ranges that a search compares in one list.
-	maxScanCount = 4096
+	// maxScanCount bounds the entries that a search compares in one list, and maxRegionScanCount
+	// those that it first compares for the requester's region.
+	maxScanCount, maxRegionScanCount = 4096, 256
+	// addressProbeCount bounds the uploaders that a search examines for the requester's address.
+	addressProbeCount = 4
 	// minFillerSample is the least number of uploaders from which a short reply is filled.
 	minFillerSample = 24
 	// minLeadChunks is how far ahead an uploader must play to be expected to
@@ -27,6 +31,7 @@ const (
 type match struct {
 	uploader *Member
 	position int64
+	route    route
 	// The score of a filler falls with the distance of its range from the requester's next chunk.
 	rank rank
 }
@@ -40,6 +45,8 @@ type search struct {
 	position, nextChunk int64
 	matches             []match
 	holderCount         int
+	// usable is set by scanTiers.
+	usable usableClasses
 	// probes is reused between scans.
 	probes []*Member
 }
@@ -57,12 +64,12 @@ func (t *Tracker) FindCandidates(output []protocol.Candidate, requester *Member,
 	*s = search{number: s.number + 1, requester: requester, now: now, matches: s.matches[:0], probes: s.probes}
 	_, s.position, s.nextChunk = requester.estimateRange(now)
 
-	t.scanTier(provenTier, 2*count)
-	// New uploaders are always examined, in case the proven ones have little to spare.
-	t.scanTier(trialTier, max(2*count-s.holderCount, count/3))
-	t.scanTier(unresolvedTier, 2*count-s.holderCount)
+	t.examineAddress()
+	t.scanTiers(protocol.ConnectivityLikely, count)
 	if s.holderCount < count {
-		t.scanTier(lastTier, lastTierHolderCount)
+		t.scanTiers(protocol.ConnectivityUnlikely, count)
+	}
+	if s.holderCount < count {
 		t.sampleFillers(requester.swarm, count)
 	}
 
@@ -77,13 +84,15 @@ func (t *Tracker) FindCandidates(output []protocol.Candidate, requester *Member,
 			uploader.account.recordIntroduction(index < offeredCandidateCount && found.rank.class != fillerClass, now)
 		}
 		output = append(output, protocol.Candidate{
-			Peer:       uploader.Peer,
-			Handle:     uploader.Handle,
-			Position:   clampChunk(found.position),
-			SpareKbps:  uploader.spareKbps,
-			Transports: uploader.transports,
-			HoldsNext:  found.rank.class != fillerClass,
-			Standing:   standing,
+			Peer:         uploader.Peer,
+			Handle:       uploader.Handle,
+			Position:     clampChunk(found.position),
+			SpareKbps:    found.route.spareKbps,
+			Transports:   uploader.transports,
+			HoldsNext:    found.rank.class != fillerClass,
+			Standing:     standing,
+			Reachability: found.route.reachability,
+			Proximity:    found.route.proximity,
 		})
 	}
 	// Stale pointers would keep closed connections from being collected.
@@ -92,35 +101,97 @@ func (t *Tracker) FindCandidates(output []protocol.Candidate, requester *Member,
 	return output
 }
 
-// scanTier adds up to addedCount holders of one tier to the search, up to half of them from
-// the requester's network.
-func (t *Tracker) scanTier(selected tier, addedCount int) {
-	requester, previousCount := t.search.requester, t.search.holderCount
-	if list := requester.swarm.findNetworkList(requester.network, selected); list != nil {
-		t.scanForHolders(list, previousCount+addedCount/2)
-	}
-	t.scanForHolders(&requester.swarm.uploaders[selected], previousCount+addedCount)
-}
-
-// scanForHolders examines the uploaders whose range suits the requester, from a random
-// index of list, until the search has holderGoal holders or the scan reaches a bound.
-func (t *Tracker) scanForHolders(list *uploaderList, holderGoal int) {
-	if len(list.ranges) == 0 {
+// examineAddress examines some uploaders behind the requester's address. The next search continues after them.
+func (t *Tracker) examineAddress() {
+	s, address := t.search.requester.swarm, t.search.requester.locality.Labels.Address
+	first := s.addresses[address]
+	if first == nil {
 		return
 	}
+	uploader := first
+	for range addressProbeCount {
+		t.search.examineUploader(uploader)
+		if uploader = uploader.ring.next; uploader == first {
+			return
+		}
+	}
+	s.addresses[address] = uploader
+}
+
+// scanTiers adds the holders that connect to the requester with the given connectivity.
+func (t *Tracker) scanTiers(connectivity protocol.Connectivity, count int) {
+	s := &t.search
+	s.usable = usableClassTable[classifyReachability(s.requester.reachability)][connectivity]
+	if s.usable.local == 0 {
+		return
+	}
+	t.scanTier(provenTier, 2*count-s.holderCount)
+	// New uploaders are always examined, in case the proven ones have little to spare.
+	t.scanTier(trialTier, max(2*count-s.holderCount, count/3))
+	t.scanTier(unresolvedTier, 2*count-s.holderCount)
+	if s.holderCount < count {
+		t.scanTier(lastTier, lastTierHolderCount)
+	}
+}
+
+// scanTier adds up to addedCount holders of one tier to the search, the nearest first. A quarter stays
+// for other networks, since the near uploaders may have little to spare.
+func (t *Tracker) scanTier(selected tier, addedCount int) {
+	s := &t.search
+	requester, previousCount := s.requester, s.holderCount
+	all := &requester.swarm.uploaders[selected]
+	if addedCount <= 0 || len(all.entries) == 0 {
+		return
+	}
+	local := requester.swarm.findNetworkList(requester, selected)
+	if requester.locality.Policy == protocol.PolicyRequire {
+		t.scanRegionFirst(local, s.usable.local, previousCount+addedCount)
+		return
+	}
+	t.scanRegionFirst(local, s.usable.local, previousCount+addedCount-addedCount/4)
+	t.scanRegionFirst(all, s.usable.external, previousCount+addedCount)
+}
+
+// scanRegionFirst is scanForHolders with up to half of the added holders from the requester's region. list may be nil.
+func (t *Tracker) scanRegionFirst(list *uploaderList, classes classSet, holderGoal int) {
+	s := &t.search
+	if list == nil {
+		return
+	}
+	if region := s.requester.locality.Labels.Region; region != 0 && len(list.entries) > holderGoal-s.holderCount {
+		filter := scanFilter{classes: classes, regionMask: math.MaxUint16, regionTag: uint16(region)}
+		t.scanForHolders(list, filter, maxRegionScanCount, (s.holderCount+holderGoal)/2)
+	}
+	t.scanForHolders(list, scanFilter{classes: classes}, maxScanCount, holderGoal)
+}
+
+// scanFilter selects entries by their route.
+type scanFilter struct {
+	classes classSet
+	// With 0 in both, it selects every region.
+	regionMask, regionTag uint16
+}
+
+// scanForHolders examines the uploaders whose entry suits the requester, from a random
+// index of list, until the search has holderGoal holders or the scan reaches a bound.
+func (t *Tracker) scanForHolders(list *uploaderList, filter scanFilter, maxEntryCount, holderGoal int) {
 	s := &t.search
 	position, nextChunk := clampChunk(s.position), clampChunk(s.nextChunk)
 	remainingProbes := probesPerCandidate * holderGoal
-	index, remainingRanges := t.random.IntN(len(list.ranges)), min(len(list.ranges), maxScanCount)
-	for remainingRanges > 0 && remainingProbes > 0 && s.holderCount < holderGoal {
+	index, remainingEntries := t.random.IntN(len(list.entries)), min(len(list.entries), maxEntryCount)
+	for remainingEntries > 0 && remainingProbes > 0 && s.holderCount < holderGoal {
 		// Each probe misses the cache, so as many as the goal needs are requested together.
 		probes := s.probes[:0]
-		for probeCount := min(remainingProbes, holderGoal-s.holderCount); remainingRanges > 0 && len(probes) < probeCount; remainingRanges-- {
-			if held := list.ranges[index]; held.first <= nextChunk && position < held.end {
+		for probeCount := min(remainingProbes, holderGoal-s.holderCount); remainingEntries > 0 && len(probes) < probeCount; remainingEntries-- {
+			// The sign bits combine the three comparisons into one branch, which is rarely taken.
+			entry := &list.entries[index]
+			mismatch := (int64(nextChunk) - int64(entry.first)) | (int64(entry.end) - int64(position) - 1) |
+				-int64(entry.regionTag&filter.regionMask^filter.regionTag)
+			if mismatch >= 0 && filter.classes.contains(entry.class) {
 				probes = append(probes, list.members[index])
 				prefetch.Value(list.members[index])
 			}
-			if index++; index == len(list.ranges) {
+			if index++; index == len(list.entries) {
 				index = 0
 			}
 		}
@@ -169,12 +240,16 @@ func (s *search) examineUploader(uploader *Member) {
 		uploader.account == s.requester.account || uploader.session != nil && uploader.session.isSilent() {
 		return
 	}
+	path := findRoute(uploader, s.requester)
+	if path.connectivity == protocol.ConnectivityNone || path.spareKbps == 0 {
+		return
+	}
 	uploader.account.lastSearch = s.number
 	first, position, end := uploader.estimateRange(s.now)
-	found := match{uploader: uploader, position: position}
+	found := match{uploader: uploader, position: position, route: path}
 	if first <= s.nextChunk && (s.nextChunk < end || position >= s.position+minLeadChunks) {
 		s.holderCount++
-		found.rank = rankHolder(uploader, s.requester, s.now)
+		found.rank = rankHolder(uploader, s.requester, path, s.now)
 	} else {
 		found.rank = rank{fillerClass, -float64(max(first-s.nextChunk, s.nextChunk-end))}
 	}

@@ -1,10 +1,12 @@
 package tracker
 
 import (
+	"cmp"
 	"math"
 	"sort"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -26,6 +28,10 @@ const (
 	maxAccountDemand = 5.5
 	// minShortage is the demand below which a bucket is not seeded.
 	minShortage = 6
+	// minKeptDemand is the demand below which a scope is forgotten.
+	minKeptDemand = 0.01
+	// Demand in the seeder's own network counts 1+localDemandBonus times in the choice of its range.
+	localDemandBonus = 3
 	// A range is expected to be served minReturn times, and to have demandMargin
 	// times the demand that its seeder can serve.
 	minReturn, demandMargin = 4, 3
@@ -76,23 +82,10 @@ func computeDecayFactor(elapsed time.Duration) float64 {
 	return math.Exp(-float64(elapsed) / float64(demandTimeConstant))
 }
 
-// demand is the rate at which a swarm's members fetch from the origin, by bucket.
-type demand struct {
-	rates     []float64
-	decayedAt time.Duration
-}
-
-func (d *demand) decay(now time.Duration) {
-	factor := computeDecayFactor(now - d.decayedAt)
-	for index := range d.rates {
-		d.rates[index] *= factor
-	}
-	d.decayedAt = now
-}
-
 // shortage is a bucket whose demand exceeds minShortage.
 type shortage struct {
 	swarm  *swarm
+	demand *demand
 	bucket int
 	// cumulativeRate is the demand of this and all earlier shortages.
 	cumulativeRate float64
@@ -100,7 +93,7 @@ type shortage struct {
 
 // shortageList is the result of the last scan.
 type shortageList struct {
-	shortages []shortage
+	byScope   map[demandScope][]shortage
 	expiresAt time.Duration
 }
 
@@ -116,73 +109,108 @@ func (t *Tracker) RecordOriginBytes(member *Member, originKiB uint32, now time.D
 	if position < startupLength || bucket >= maxBucketCount {
 		return
 	}
-	if now-s.demand.decayedAt > shortageInterval {
-		s.demand.decay(now)
+	d := s.ensureDemand(findDemandScope(member.locality))
+	if now-d.decayedAt > shortageInterval {
+		d.decay(now)
 	}
-	s.demand.rates = append(s.demand.rates, make([]float64, max(bucket+1-len(s.demand.rates), 0))...)
-	s.demand.rates[bucket] += member.account.demand.addUpTo(float64(originKiB)*1024/payword.ChunkSize/demandTimeConstant.Seconds(), maxAccountDemand, now)
+	// A seeder that cannot reach the member saves none of its bytes.
+	rate := float64(originKiB) * 1024 / payword.ChunkSize / demandTimeConstant.Seconds() * estimateReachableShare(member.reachability)
+	d.addRate(bucket, member.locality.Labels.Network, member.account.demand.addUpTo(rate, maxAccountDemand, now))
 }
 
-func (t *Tracker) listShortages(now time.Duration) []shortage {
+func (s *swarm) ensureDemand(scope demandScope) *demand {
+	if s.demands == nil {
+		s.demands = make(map[demandScope]*demand)
+	}
+	if s.demands[scope] == nil {
+		s.demands[scope] = new(demand)
+	}
+	return s.demands[scope]
+}
+
+func (t *Tracker) listShortages(scope demandScope, now time.Duration) []shortage {
 	list := &t.shortageList
 	if now < list.expiresAt {
-		return list.shortages
+		return list.byScope[scope]
 	}
-	clear(list.shortages)
-	list.shortages, list.expiresAt = list.shortages[:0], now+shortageInterval
-	var cumulativeRate float64
+	*list = shortageList{make(map[demandScope][]shortage), now + shortageInterval}
 	for _, s := range t.swarms {
-		if s.audienceCount < minSeededMembers {
-			continue
-		}
-		s.demand.decay(now)
-		for bucket, rate := range s.demand.rates {
-			if rate >= minShortage {
-				cumulativeRate += rate
-				list.shortages = append(list.shortages, shortage{s, bucket, cumulativeRate})
+		for scope, d := range s.demands {
+			if d.decay(now) < minKeptDemand {
+				delete(s.demands, scope)
+			} else if s.audienceCount >= minSeededMembers {
+				list.byScope[scope] = appendShortages(list.byScope[scope], s, d)
 			}
 		}
 	}
-	return list.shortages
+	return list.byScope[scope]
 }
 
-// estimateSpareRate returns the spare capacity that the swarm's uploaders have for a bucket. While
+func appendShortages(shortages []shortage, s *swarm, d *demand) []shortage {
+	for bucket, rate := range d.rates {
+		if rate < minShortage {
+			continue
+		}
+		if len(shortages) > 0 {
+			rate += shortages[len(shortages)-1].cumulativeRate
+		}
+		shortages = append(shortages, shortage{s, d, bucket, rate})
+	}
+	return shortages
+}
+
+// estimateSpareRate returns the spare capacity that the uploaders of scope have for a bucket. While
 // there is spare capacity, viewers use the origin only at start-up, which a seeder cannot prevent.
 // Suspect accounts do not count, and the members of another share its supply limit.
-func (s *swarm) estimateSpareRate(bucket int, now time.Duration) (rate float64) {
+func (s *swarm) estimateSpareRate(scope demandScope, bucket int, now time.Duration) (rate float64) {
 	first, end := uint32(bucket*bucketLength), uint32((bucket+1)*bucketLength)
-	for _, list := range s.uploaders[:lastTier] {
+	for selected := range lastTier {
+		list := &s.uploaders[selected]
+		if scope != 0 {
+			list = cmp.Or(s.networks[networkKey{network: uint32(scope), tier: uint16(selected)}], new(uploaderList))
+		}
 		var sampledKbps float64
-		sample := list.ranges[:min(len(list.ranges), maxSpareSampleSize)]
+		sample := list.entries[:min(len(list.entries), maxSpareSampleSize)]
 		for index, held := range sample {
-			if member := list.members[index]; max(held.first, first) < min(held.end, end) {
+			if member := list.members[index]; max(held.first, first) < min(held.end, end) && held.class < reclaimableClass {
 				overlap := float64(min(held.end, end)-max(held.first, first)) / float64(held.end-held.first)
 				accountRate := max(member.account.computeSupplyLimit()-member.account.seeded.getRate(now), 0)
-				sampledKbps += overlap * member.computeCreditedKbps(accountRate*kbpsPerChunkRate)
+				creditedKbps := member.computeCreditedKbps(member.spareKbps, accountRate*kbpsPerChunkRate)
+				sampledKbps += overlap * creditedKbps * estimateReachableShare(member.reachability)
 			}
 		}
-		rate += sampledKbps / kbpsPerChunkRate * float64(len(list.ranges)) / float64(max(len(sample), 1))
+		rate += sampledKbps / kbpsPerChunkRate * float64(len(list.entries)) / float64(max(len(sample), 1))
 	}
 	return rate
 }
 
-// AssignSeedRange returns a range that an uploader with the offered capacity should
-// serve minReturn times, or the zero value. It never names a premium rendition.
-func (t *Tracker) AssignSeedRange(seederID payword.AccountID, offer *protocol.FindSeedRange, now time.Duration) protocol.SeedRange {
-	shortages := t.listShortages(now)
-	if len(shortages) == 0 {
-		return protocol.SeedRange{}
+// drawShortage returns a shortage with much unmet demand that the seeder can reach, by preference in
+// its network, and that demand. The rate is 0 if there is none.
+func (t *Tracker) drawShortage(offer *wire.SeedOffer, now time.Duration) (best shortage, unmetRate float64) {
+	scope := findDemandScope(offer.Locality)
+	shortages := t.listShortages(scope, now)
+	if len(shortages) == 0 || !offer.Locality.Policy.AllowsUpload() {
+		return best, 0
 	}
-	var best shortage
-	var unmetRate float64
+	var bestScore float64
 	for range drawCount {
 		threshold := t.random.Float64() * shortages[len(shortages)-1].cumulativeRate
 		drawn := shortages[sort.Search(len(shortages)-1, func(index int) bool { return shortages[index].cumulativeRate > threshold })]
-		if rate := drawn.swarm.demand.rates[drawn.bucket] - drawn.swarm.estimateSpareRate(drawn.bucket, now); rate > unmetRate {
-			best, unmetRate = drawn, rate
+		rate := drawn.demand.rates[drawn.bucket] - drawn.swarm.estimateSpareRate(scope, drawn.bucket, now)
+		rate *= estimateReachableShare(offer.Reachability)
+		score := rate * (1 + localDemandBonus*drawn.demand.estimateNetworkShare(drawn.bucket, offer.Locality.Labels.Network))
+		if rate >= minShortage && score > bestScore {
+			best, unmetRate, bestScore = drawn, rate, score
 		}
 	}
-	if unmetRate < minShortage {
+	return best, unmetRate
+}
+
+// AssignSeedRange returns a range that an uploader with the offered capacity should
+// serve minReturn times, or the zero value. It never names a premium rendition.
+func (t *Tracker) AssignSeedRange(offer *wire.SeedOffer, now time.Duration) protocol.SeedRange {
+	best, unmetRate := t.drawShortage(offer, now)
+	if unmetRate == 0 {
 		return protocol.SeedRange{}
 	}
 	capacity, onlineSeconds := float64(min(offer.SpareKbps, maxSpareKbps))/kbpsPerChunkRate, float64(offer.OnlineSeconds)
@@ -191,20 +219,11 @@ func (t *Tracker) AssignSeedRange(seederID payword.AccountID, offer *protocol.Fi
 	if length < minSeedLength || unmetRate*onlineSeconds/bucketLength < minReturn {
 		return protocol.SeedRange{}
 	}
-	seeder := t.accountTable.acquireAccount(seederID)
+	seeder := t.accountTable.acquireAccount(offer.Account)
 	defer t.accountTable.releaseAccount(seeder)
 	t.evaluateAccount(seeder, now)
 	servedRate := seeder.seeded.addUpTo(min(capacity, unmetRate*length/bucketLength), seeder.computeSupplyLimit(), now)
 	first := max(best.bucket*bucketLength+t.random.IntN(bucketLength)-int(length)/2, 0)
-	best.swarm.demand.subtract(first, int(length), servedRate)
+	best.demand.subtract(first, int(length), servedRate)
 	return protocol.SeedRange{Title: best.swarm.key.title, Rendition: best.swarm.key.rendition, FirstChunk: uint32(first), ChunkCount: uint16(length)}
-}
-
-// subtract lowers the demand in a new seeder's range by its rate. Later reports replace that estimate
-// in the moving average, whether or not the seeder serves.
-func (d *demand) subtract(first, length int, rate float64) {
-	for bucket := first / bucketLength; bucket < len(d.rates) && bucket*bucketLength < first+length; bucket++ {
-		overlap := min(first+length, (bucket+1)*bucketLength) - max(first, bucket*bucketLength)
-		d.rates[bucket] = max(d.rates[bucket]-rate*float64(overlap)/float64(length), 0)
-	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -38,10 +39,14 @@ func buildSeederID(index int) payword.AccountID {
 	return payword.AccountID{0: byte(index), 1: byte(index >> 8), 15: 1}
 }
 
+func buildSeedOffer(index int, offer protocol.FindSeedRange) *wire.SeedOffer {
+	return &wire.SeedOffer{FindSeedRange: offer, Account: buildSeederID(index)}
+}
+
 // countAssignments makes offers until the tracker has refused many in a row.
 func (f *fixture) countAssignments(now time.Duration) (count int) {
 	for index := range 1000 {
-		if f.AssignSeedRange(buildSeederID(index), &idleOffer, now).Title != "" {
+		if f.AssignSeedRange(buildSeedOffer(index, idleOffer), now).Title != "" {
 			count++
 		}
 	}
@@ -52,7 +57,7 @@ func TestSeedRangeCoversTheDemand(t *testing.T) {
 	f := newFixture()
 	f.addAudience(40, streamKiB, func(a *protocol.Announce) { a.Rendition = 2 })
 	f.addAudience(40, 0, func(a *protocol.Announce) { a.Title = "supplied" })
-	assigned := f.AssignSeedRange(buildSeederID(0), &idleOffer, reportTime)
+	assigned := f.AssignSeedRange(buildSeedOffer(0, idleOffer), reportTime)
 	distance := math.Abs(float64(assigned.FirstChunk) + float64(assigned.ChunkCount)/2 - demandPosition)
 	if assigned.Title != "finale" || assigned.Rendition != 2 || distance > bucketLength || assigned.ChunkCount < minSeedLength {
 		t.Errorf("range is %+v, expected one of rendition 2 of \"finale\" near chunk %d", assigned, demandPosition)
@@ -83,7 +88,7 @@ func TestNoSeedRangeWithoutReturn(t *testing.T) {
 	} {
 		f := newFixture()
 		f.addAudience(testCase.viewerCount, streamKiB, testCase.modify)
-		if assigned := f.AssignSeedRange(buildSeederID(0), &testCase.offer, reportTime+testCase.delay); assigned.Title != "" {
+		if assigned := f.AssignSeedRange(buildSeedOffer(0, testCase.offer), reportTime+testCase.delay); assigned.Title != "" {
 			t.Errorf("%s: range is %+v, expected none", name, assigned)
 		}
 	}

@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -232,7 +233,9 @@ func (g *Session) handleMember(peer protocol.PeerID, message protocol.RawMessage
 	state := wire.Member{Announce: protocol.Announce{Title: member.Title()}}
 	decoder := codec.NewDecoder(message.Body())
 	state.Transcode(&decoder)
-	if err := decoder.Finish(); err != nil {
+	extension := codec.NewDecoder(message.Extension())
+	state.TranscodeExtension(&extension)
+	if err := cmp.Or(decoder.Finish(), extension.Err()); err != nil {
 		return err
 	}
 	if title := state.Announce.Title; title != member.Title() && protocol.ValidateTitle(title) != nil {
@@ -240,7 +243,8 @@ func (g *Session) handleMember(peer protocol.PeerID, message protocol.RawMessage
 		g.removeMember(slot)
 		return nil
 	}
-	member.Handle.Account = state.Account
+	member.Handle.Account, member.acceptsRoutes = state.Account, len(message.Extension()) > 0
+	g.service.tracker.SetLocality(member, state.Locality)
 	g.service.tracker.Announce(member, &state.Announce, now-time.Duration(state.AgeMillis)*time.Millisecond)
 	if state.AgeMillis > 0 {
 		g.service.tracker.Refresh(member, now)
@@ -264,13 +268,18 @@ func (g *Session) handleFindPeers(peer protocol.PeerID, message protocol.RawMess
 		return nil
 	}
 	s.candidates = s.candidates[:0]
-	if requester := g.findMember(wire.FindSlot(peer)); requester != nil {
+	requester := g.findMember(wire.FindSlot(peer))
+	if requester != nil {
 		s.candidates = s.tracker.FindCandidates(s.candidates, requester, min(int(request.Count), protocol.MaxPeersPerReply), now)
 	}
 	reply := protocol.Peers{Candidates: s.candidates}
 	encoder := codec.NewEncoder(protocol.BeginMessage(s.scratch[:0], protocol.TypePeers, message.RequestID()))
 	reply.Transcode(&encoder)
-	s.scratch = protocol.FinishMessage(encoder.Buffer(), 0)
+	extensionStart := len(encoder.Buffer())
+	if requester != nil && requester.acceptsRoutes {
+		reply.TranscodeExtension(&encoder)
+	}
+	s.scratch = protocol.FinishExtendedMessage(encoder.Buffer(), 0, extensionStart)
 	g.queueReply(peer, s.scratch)
 	return nil
 }
@@ -291,10 +300,10 @@ func (g *Session) handleOutcomes(peer protocol.PeerID, message protocol.RawMessa
 
 func (g *Session) handleSeedOffer(peer protocol.PeerID, message protocol.RawMessage, now time.Duration) error {
 	var offer wire.SeedOffer
-	if err := codec.Decode(message.Body(), &offer); err != nil {
-		return err
+	if refusal := message.Decode(&offer); refusal != nil {
+		return refusal
 	}
-	assigned := g.service.tracker.AssignSeedRange(offer.Account, &offer.FindSeedRange, now)
+	assigned := g.service.tracker.AssignSeedRange(&offer, now)
 	g.queueReply(peer, protocol.AppendMessage(nil, message.RequestID(), &assigned))
 	return nil
 }

@@ -1,5 +1,7 @@
 package tracker
 
+import "github.com/novellastream/chunkpay/protocol"
+
 type swarmKey struct {
 	title     string
 	rendition uint16
@@ -13,14 +15,31 @@ type swarm struct {
 	// audienceCount leaves out those of an account beyond maxAudienceMembers.
 	memberCount, audienceCount int
 	uploaders                  [tierCount]uploaderList
-	demand                     demand
-	// networks lists again the uploaders that have a label. Invariant: no list is empty.
+	// demands holds the demand of the members by their scope.
+	demands map[demandScope]*demand
+	// networks lists again the uploaders that have a network. Invariant: no list is empty.
 	networks map[networkKey]*uploaderList
+	// addresses holds one uploader of each address. The others are in its ring.
+	addresses map[uint32]*Member
+}
+
+func newSwarm(key swarmKey) *swarm {
+	return &swarm{key: key, networks: make(map[networkKey]*uploaderList), addresses: make(map[uint32]*Member)}
 }
 
 type networkKey struct {
-	network uint32
-	tier    tier
+	// network is Member.claimedNetwork if isClaimed is 1, and otherwise the gateway's label. The fields
+	// leave no padding, so the map hashes the key as one word.
+	network         uint32
+	tier, isClaimed uint16
+}
+
+// getNetworkKey returns a key with network 0 if m has none.
+func (m *Member) getNetworkKey(selected tier) networkKey {
+	if m.claimedNetwork != 0 && m.locality.Policy != protocol.PolicyRequire {
+		return networkKey{m.claimedNetwork, uint16(selected), 1}
+	}
+	return networkKey{m.locality.Labels.Network, uint16(selected), 0}
 }
 
 // listKind names one of the lists that an uploader is in.
@@ -35,27 +54,35 @@ const (
 // chunkRange contains every chunk that an uploader may hold before its next refresh.
 type chunkRange struct{ first, end uint32 }
 
+// indexEntry is what a scan knows of an uploader.
+type indexEntry struct {
+	chunkRange
+	// regionTag is the low half of the region's label.
+	regionTag uint16
+	class     routeClass
+}
+
 // uploaderList is unordered, so that insertion, removal and random sampling take
-// constant time. The ranges are stored apart from the members: a search scans eight
+// constant time. The entries are stored apart from the members: a search scans five
 // per cache line, and follows only the pointers of likely holders.
 type uploaderList struct {
 	members []*Member
-	// Invariant: ranges[i] belongs to members[i].
-	ranges []chunkRange
+	// Invariant: entries[i] belongs to members[i].
+	entries []indexEntry
 }
 
 func (l *uploaderList) addMember(member *Member, kind listKind) {
 	member.slots[kind] = int32(len(l.members))
-	l.members, l.ranges = append(l.members, member), append(l.ranges, chunkRange{})
+	l.members, l.entries = append(l.members, member), append(l.entries, indexEntry{})
 }
 
 // removeMember moves the last element into the slot of member.
 func (l *uploaderList) removeMember(member *Member, kind listKind) {
 	lastIndex, slot := len(l.members)-1, member.slots[kind]
-	l.members[slot], l.ranges[slot] = l.members[lastIndex], l.ranges[lastIndex]
+	l.members[slot], l.entries[slot] = l.members[lastIndex], l.entries[lastIndex]
 	l.members[slot].slots[kind] = slot
 	l.members[lastIndex] = nil
-	l.members, l.ranges = l.members[:lastIndex], l.ranges[:lastIndex]
+	l.members, l.entries = l.members[:lastIndex], l.entries[:lastIndex]
 }
 
 func (s *swarm) addUploader(member *Member, selected tier) {
@@ -64,10 +91,11 @@ func (s *swarm) addUploader(member *Member, selected tier) {
 		member.account.preferredCount++
 	}
 	s.uploaders[selected].addMember(member, swarmList)
-	if member.network == 0 {
+	s.addToAddress(member)
+	key := member.getNetworkKey(selected)
+	if key.network == 0 {
 		return
 	}
-	key := networkKey{member.network, selected}
 	if s.networks[key] == nil {
 		s.networks[key] = new(uploaderList)
 	}
@@ -80,24 +108,61 @@ func (s *swarm) removeUploader(member *Member) {
 		member.account.preferredCount--
 	}
 	s.uploaders[member.tier].removeMember(member, swarmList)
-	if list := s.findNetworkList(member.network, member.tier); list != nil {
+	s.removeFromAddress(member)
+	if list := s.findNetworkList(member, member.tier); list != nil {
 		if list.removeMember(member, networkList); len(list.members) == 0 {
-			delete(s.networks, networkKey{member.network, member.tier})
+			delete(s.networks, member.getNetworkKey(member.tier))
 		}
 	}
 }
 
-// findNetworkList returns nil if no uploader of the tier has the label network.
-func (s *swarm) findNetworkList(network uint32, selected tier) *uploaderList {
-	if network == 0 {
+// findNetworkList returns nil if no uploader of the tier is in the network of member.
+func (s *swarm) findNetworkList(member *Member, selected tier) *uploaderList {
+	key := member.getNetworkKey(selected)
+	if key.network == 0 {
 		return nil
 	}
-	return s.networks[networkKey{network, selected}]
+	return s.networks[key]
 }
 
-func (s *swarm) setRange(member *Member, held chunkRange) {
-	s.uploaders[member.tier].ranges[member.slots[swarmList]] = held
-	if list := s.findNetworkList(member.network, member.tier); list != nil {
-		list.ranges[member.slots[networkList]] = held
+func (s *swarm) setEntry(member *Member, entry indexEntry) {
+	if list := s.findNetworkList(member, member.tier); list != nil {
+		list.entries[member.slots[networkList]] = entry
+	}
+	if member.locality.Policy == protocol.PolicyRequire {
+		entry = indexEntry{}
+	}
+	s.uploaders[member.tier].entries[member.slots[swarmList]] = entry
+}
+
+// addressRing links the listed uploaders of one address in a circle. Most addresses have one, so an
+// uploaderList for each would double the memory of a swarm.
+type addressRing struct{ previous, next *Member }
+
+func (s *swarm) addToAddress(member *Member) {
+	address := member.locality.Labels.Address
+	if address == 0 {
+		return
+	}
+	first := s.addresses[address]
+	if first == nil {
+		s.addresses[address], member.ring = member, addressRing{member, member}
+		return
+	}
+	member.ring = addressRing{first.ring.previous, first}
+	member.ring.previous.ring.next = member
+	first.ring.previous = member
+}
+
+func (s *swarm) removeFromAddress(member *Member) {
+	ring, address := member.ring, member.locality.Labels.Address
+	member.ring = addressRing{}
+	switch ring.next {
+	case nil:
+	case member:
+		delete(s.addresses, address)
+	default:
+		ring.previous.ring.next, ring.next.ring.previous = ring.next, ring.previous
+		s.addresses[address] = ring.next
 	}
 }

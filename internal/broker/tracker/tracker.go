@@ -71,9 +71,15 @@ type Member struct {
 	account                         *account
 	announcedAt                     time.Duration
 	position, heldBehind, heldAhead uint32
-	spareKbps, network              uint32
-	chunksPerMinute                 uint16
-	transports                      uint8
+	spareKbps                       uint32
+	// claimedNetwork is protocol.Announce.Network.
+	claimedNetwork                   uint32
+	locality                         protocol.Locality
+	chunksPerMinute, reclaimableKbps uint16
+	transports                       uint8
+	reachability                     protocol.Reachability
+	// acceptsRoutes is true if the member's gateway reads the extension of protocol.Peers.
+	acceptsRoutes bool
 	// listed is true while the member is in the lists of swarm for tier.
 	listed bool
 	tier   tier
@@ -81,6 +87,8 @@ type Member struct {
 	isAudience bool
 	// slots holds the member's index in each list that contains it.
 	slots [listKindCount]int32
+	// ring is zero unless the member is listed and has an address.
+	ring addressRing
 }
 
 // estimateRange extrapolates the last announcement to now. The member plays
@@ -92,14 +100,24 @@ func (m *Member) estimateRange(now time.Duration) (first, position, end int64) {
 	return position - behind, position, position + int64(m.heldAhead)
 }
 
-// computeIndexedRange returns the chunks that m may hold from now to its next refresh.
-func (m *Member) computeIndexedRange(now time.Duration) chunkRange {
+// canUpload reports whether the tracker may introduce m to anyone.
+func (m *Member) canUpload() bool {
+	return (m.spareKbps > 0 || m.reclaimableKbps > 0) && m.locality.Policy.AllowsUpload()
+}
+
+// buildIndexEntry returns an entry with the chunks that m may hold from now to its next refresh.
+func (m *Member) buildIndexEntry(now time.Duration) indexEntry {
+	entry := indexEntry{regionTag: uint16(m.locality.Labels.Region), class: classifyReachability(m.getBelievedReachability())}
 	if m.spareKbps < minIndexedKbps {
-		return chunkRange{}
+		if m.spareKbps+uint32(m.reclaimableKbps) < minIndexedKbps {
+			return indexEntry{}
+		}
+		entry.class += reclaimableClass
 	}
 	first, _, _ := m.estimateRange(now)
 	_, _, end := m.estimateRange(now + RefreshInterval)
-	return chunkRange{first: clampChunk(first), end: clampChunk(end)}
+	entry.chunkRange = chunkRange{first: clampChunk(first), end: clampChunk(end)}
+	return entry
 }
 
 func clampChunk(chunk int64) uint32 { return uint32(min(max(chunk, 0), math.MaxUint32)) }
@@ -110,6 +128,14 @@ func (m *Member) Title() string {
 		return ""
 	}
 	return m.swarm.key.title
+}
+
+// SetLocality records where member is. It takes effect with the next Announce.
+func (t *Tracker) SetLocality(member *Member, locality protocol.Locality) {
+	if locality != member.locality {
+		t.unlist(member)
+		member.locality = locality
+	}
 }
 
 // Announce records the state of member, moving it between swarms if necessary.
@@ -123,21 +149,23 @@ func (t *Tracker) Announce(member *Member, announce *protocol.Announce, now time
 		}
 		t.joinSwarm(member, key)
 	}
-	if announce.SpareKbps == 0 || announce.Network != member.network {
+	member.spareKbps, member.reclaimableKbps = announce.SpareKbps, announce.ReclaimableKbps
+	if !member.canUpload() || announce.Network != member.claimedNetwork {
 		t.unlist(member)
 	}
 	member.Handle.Nonce = announce.Nonce
 	member.announcedAt = now
 	member.position, member.chunksPerMinute = announce.Position, announce.ChunksPerMinute
 	member.heldBehind, member.heldAhead = announce.HeldBehind, announce.HeldAhead
-	member.spareKbps, member.network, member.transports = announce.SpareKbps, announce.Network, announce.Transports
+	member.claimedNetwork, member.transports, member.reachability = announce.Network, announce.Transports, announce.Reachability
+	member.account.reachability, member.account.addressLabel = member.reachability, member.locality.Labels.Address
 	t.Refresh(member, now)
 }
 
 func (t *Tracker) joinSwarm(member *Member, key swarmKey) {
 	member.swarm = t.swarms[key]
 	if member.swarm == nil {
-		member.swarm = &swarm{key: key, networks: make(map[networkKey]*uploaderList)}
+		member.swarm = newSwarm(key)
 		t.swarms[key] = member.swarm
 	}
 	member.swarm.memberCount++
@@ -149,7 +177,7 @@ func (t *Tracker) joinSwarm(member *Member, key swarmKey) {
 
 // Refresh lists member under its extrapolated position and its present tier, if it has spare upload.
 func (t *Tracker) Refresh(member *Member, now time.Duration) {
-	if member.swarm == nil || member.spareKbps == 0 {
+	if member.swarm == nil || !member.canUpload() {
 		return
 	}
 	if now >= member.account.nextEvaluationAt {
@@ -162,7 +190,7 @@ func (t *Tracker) Refresh(member *Member, now time.Duration) {
 		member.swarm.addUploader(member, selected)
 		t.uploaderCount++
 	}
-	member.swarm.setRange(member, member.computeIndexedRange(now))
+	member.swarm.setEntry(member, member.buildIndexEntry(now))
 }
 
 // unlist stops introducing member until the next Announce or Refresh.

@@ -115,7 +115,7 @@ func TestLargeSwarmYieldsSameNetworkFirst(t *testing.T) {
 	request := newAnnounce(900, 0)
 	request.Network = 42
 	peers := f.findPeers(f.addMember(request), 4, 0)
-	if len(peers) != 4 || slices.ContainsFunc(peers, func(peer protocol.PeerID) bool { return f.members[peer].network != 42 }) {
+	if len(peers) != 4 || slices.ContainsFunc(peers, func(peer protocol.PeerID) bool { return f.members[peer].claimedNetwork != 42 }) {
 		t.Errorf("candidates = %v, expected 4 with network label 42", peers)
 	}
 }
@@ -186,13 +186,18 @@ func TestRandomOperationsKeepIndexesConsistent(t *testing.T) {
 			peers := f.findPeers(member, 8, now)
 			for index, peer := range peers {
 				if found := model[peer]; found.Title != model[member.Peer].Title || found.SpareKbps == 0 ||
-					peer == member.Peer || slices.Contains(peers[:index], peer) {
+					!canPair(f.members[peer], member) || peer == member.Peer || slices.Contains(peers[:index], peer) {
 					t.Fatalf("step %d: peer %d received candidates %v, where %d announced %+v", step, member.Peer, peers, peer, found)
 				}
 			}
 		default:
 			announce := newAnnounce(random.Uint32()>>random.IntN(32), 300*random.Uint32N(3))
 			announce.Title, announce.Network = fmt.Sprint(random.IntN(3)), random.Uint32N(3)
+			announce.Reachability = routeClass(random.IntN(reachabilityClassCount)).getReachability()
+			f.SetLocality(member, protocol.Locality{
+				Policy: protocol.NetworkPolicy(random.IntN(2) * random.IntN(protocol.NetworkPolicyCount)),
+				Labels: protocol.LocalityLabels{Address: random.Uint32N(20), Network: random.Uint32N(3), Region: random.Uint32N(3)},
+			})
 			f.Announce(member, &announce, now)
 			model[member.Peer] = announce
 		}
@@ -200,7 +205,7 @@ func TestRandomOperationsKeepIndexesConsistent(t *testing.T) {
 	for _, member := range f.members {
 		current := member.swarm
 		f.Remove(member)
-		if current != nil && current.memberCount == 0 && (len(current.networks) > 0 || slices.ContainsFunc(current.uploaders[:], func(list uploaderList) bool { return len(list.members) > 0 })) {
+		if current != nil && current.memberCount == 0 && (len(current.networks)+len(current.addresses) > 0 || slices.ContainsFunc(current.uploaders[:], func(list uploaderList) bool { return len(list.members) > 0 })) {
 			t.Errorf("empty swarm has %d networks and the uploaders %v", len(current.networks), current.uploaders)
 		}
 	}
