@@ -59,13 +59,16 @@ func (a *announcer) announceLocked(now time.Time) {
 	spareKbps, elapsed := a.uploader.computeSpareKbpsLocked(now), now.Sub(a.announcedAt)
 	previous := a.announced.SpareKbps
 	changed := max(spareKbps, previous) > 2*min(spareKbps, previous)
+	reachability := a.env.getReachabilityLocked(now)
 	drifted := spareKbps >= usefulSpareKbps && a.hasPositionDriftedLocked(now)
 	hasUnknownLead := a.recordLeadLocked(spareKbps, now)
-	if !hasUnknownLead && elapsed < maxAnnounceInterval && (!changed && !drifted || elapsed < minAnnounceInterval && spareKbps > 0) {
+	isDue := hasUnknownLead || reachability != a.announced.Reachability
+	if !isDue && elapsed < maxAnnounceInterval && (!changed && !drifted || elapsed < minAnnounceInterval && spareKbps > 0) {
 		return
 	}
 	cursor := a.env.window.cursor
 	announce := client.Announce{Title: a.swarm, Rendition: cursor.Track, Position: cursor.Index, SpareKbps: spareKbps, Network: a.network}
+	announce.Reachability, announce.ReclaimableKbps = reachability, a.uploader.computeReclaimableKbpsLocked(now)
 	announce.HeldBehind, announce.HeldAhead = a.cache.measureRun(cursor)
 	if announce.HeldBehind == cursor.Index {
 		// The tracker moves the start of the range along with the position. A cache

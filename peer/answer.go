@@ -97,10 +97,6 @@ func (p *Peer) acceptOfferLocked(offer *peerwire.Offer, account payword.AccountI
 	// One pair that is ending is allowed, as after a seek. More would hold the slots of other accounts.
 	ownSinks := slices.DeleteFunc(slices.Concat(p.uploader.sinks, p.uploader.standbySinks), func(s *sink) bool { return s.account != account })
 	switch {
-	case !offer.Standby && len(p.uploader.sinks) >= p.uploader.getMaxSinksLocked():
-		return errors.New("no upload slot is free")
-	case offer.Standby && len(p.uploader.standbySinks) >= p.uploader.getMaxStandbySinksLocked():
-		return fmt.Errorf("the limit of %d standby pairs is reached", p.uploader.getMaxStandbySinksLocked())
 	case offer.TitleID != p.title.ID() || !p.hasTrackLocked(offer.Track):
 		return fmt.Errorf("the peer neither plays nor holds track %d of this manifest", offer.Track)
 	case transport == nil:
@@ -113,17 +109,28 @@ func (p *Peer) acceptOfferLocked(offer *peerwire.Offer, account payword.AccountI
 	if err := p.credentials.checkTicketLocked(&offer.Ticket, account, offer.Track, now); err != nil {
 		return err
 	}
+	own := p.credentials.getLocality()
+	if err := checkPolicies(own, &offer.Ticket.Locality); err != nil {
+		return err
+	}
+	remote := neighbour{reachability: offer.Reachability, proximity: own.MeasureProximity(&offer.Ticket.Locality)}
+	if err := p.uploader.checkOfferLimitsLocked(&remote, offer.Standby, now); err != nil {
+		return err
+	}
 	s := &sink{pair: p.newPair(account, offer.Track, now), payee: p.client.NewPayee(account), settled: make(chan struct{})}
-	if s.ticket = &offer.Ticket; offer.Standby {
-		p.uploader.standbySinks = append(p.uploader.standbySinks, s)
-	} else {
-		p.uploader.sinks = append(p.uploader.sinks, s)
-		p.announcer.announceLocked(now) // A change of the spare capacity shares the frame of the answer.
+	s.reachability = offer.Reachability
+	s.setTicketLocked(&offer.Ticket)
+	p.uploader.standbySinks = append(p.uploader.standbySinks, s)
+	greetLocked := func(now time.Time) {
+		s.greetLocked(now)
+		if !offer.Standby && s.takeSlotLocked() {
+			p.announcer.announceLocked(now)
+		}
 	}
 	p.pairGoroutines.Go(func() {
 		conn, err := s.accept(transport, offer.Payload, respond)
 		if err == nil {
-			err = s.runConnection(conn, s.greetLocked, s.readMessages, s.writeMessages)
+			err = s.runConnection(conn, greetLocked, s.readMessages, s.writeMessages)
 		}
 		s.finish("uploader", err)
 		s.release()
@@ -145,5 +152,7 @@ func (s *sink) accept(transport Transport, offer []byte, respond responder) (Con
 	if err != nil {
 		return nil, err
 	}
-	return accept()
+	conn, err := accept()
+	s.recordConnection(err)
+	return conn, err
 }

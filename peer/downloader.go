@@ -82,7 +82,7 @@ func (d *downloader) canRequestLocked(now time.Time) bool {
 	return slices.ContainsFunc(d.sources, func(s *source) bool { return s.canRequestLocked(1, now) })
 }
 
-// requestChunkLocked asks the fastest of the sources that satisfy holds for chunk,
+// requestChunkLocked asks the fastest, for its weight, of the sources that satisfy holds for chunk,
 // and reports whether one is expected to deliver it within timeout.
 func (d *downloader) requestChunkLocked(chunk *manifest.Chunk, timeout time.Duration, now time.Time, holds func(*source) bool) bool {
 	var best *source
@@ -95,6 +95,7 @@ func (d *downloader) requestChunkLocked(chunk *manifest.Chunk, timeout time.Dura
 		if delay >= timeout {
 			continue
 		}
+		delay = time.Duration(float64(delay) / source.getWeight())
 		// A spare source gets a chunk periodically, which keeps the pair open. That
 		// is cheaper than a new pair when the source is needed.
 		if len(source.requests) == 0 && now.Sub(source.deliveredAt) > d.env.policy.IdleTimeout/2 {

@@ -28,16 +28,17 @@ type environment struct {
 	pairGoroutines, goroutines sync.WaitGroup
 
 	// mutex guards the fields below and the state of every part, source and sink. Its holder
-	// may call the client, but not a Store, a Transport or a Conn's Read or Write.
+	// may call the client, but not a Store, a Transport's Offer or Answer, or a Conn's Read or Write.
 	mutex             sync.Mutex
 	closed, suspended bool
 	settings          Settings
 	// peersEnabled is the operator's rollout setting for the account.
-	peersEnabled bool
-	credentials  credentials
-	window       window
-	exclusions   exclusionList
-	statistics   Statistics
+	peersEnabled   bool
+	credentials    credentials
+	window         window
+	exclusions     exclusionList
+	filterEvidence filterEvidence
+	statistics     Statistics
 }
 
 // isSharedAudio reports whether track may travel on the pairs of another track.

@@ -1,11 +1,11 @@
 package peer
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"math/rand/v2"
 	"slices"
-	"sort"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -34,6 +34,14 @@ type neighbour struct {
 	statusAt time.Time
 	// ticket is the last that was verified, or nil.
 	ticket *protocol.Ticket
+	// reachability is the last that was claimed, and proximity is by the last ticket.
+	reachability protocol.Reachability
+	proximity    protocol.Proximity
+	// preference and tradedCountAtSlot are from the time at which a downloader took its slot.
+	preference        preference
+	tradedCountAtSlot int
+	// recordedBytes is the upload that recordUploadLocked has counted.
+	recordedBytes int64
 	// tradedCount is the number of paid chunks. A neighbour with none is not introduced, so an
 	// account cannot attract offers through pairs that cost it nothing.
 	tradedCount int
@@ -71,6 +79,7 @@ func (r *pair) sendStatusLocked(now time.Time) {
 		Ticket: p.credentials.ticket.Ticket, Peer: p.credentials.ticket.Peer, Track: announced.Rendition,
 		Position: announced.Position, ChunksPerMinute: announced.ChunksPerMinute,
 		HeldBehind: announced.HeldBehind, HeldAhead: announced.HeldAhead, SpareKbps: announced.SpareKbps, Transports: announced.Transports,
+		Reachability: announced.Reachability, ReclaimableKbps: announced.ReclaimableKbps,
 	}
 	if announcedAt := p.announcer.announcedAt; !announcedAt.IsZero() {
 		status = status.Extrapolate(now.Sub(announcedAt))
@@ -85,53 +94,80 @@ func (p *Peer) broadcastStatusLocked(now time.Time) {
 }
 
 func (r *pair) recordStatusLocked(status *peerwire.Status, now time.Time) {
-	r.status, r.statusAt = *status, now
+	r.status, r.statusAt, r.reachability = *status, now, status.Reachability
 	ticket := status.Ticket
 	if (r.ticket == nil || ticket != *r.ticket) && r.limiter.AllowN(now, 1) && r.peer.credentials.verifyTicketLocked(&ticket, r.account, now) == nil {
-		r.ticket = &ticket
+		r.setTicketLocked(&ticket)
 	}
 }
 
-// convertStatus returns the uploader that status describes, as the tracker would.
-func convertStatus(status *peerwire.Status, need peerwire.FindNeighbours) client.Candidate {
-	candidate := client.Candidate{Position: status.Position, SpareKbps: status.SpareKbps, Transports: status.Transports, HoldsNext: status.HoldsNext(need)}
+// convertStatusLocked returns the uploader that status describes, as the tracker would.
+func (p *Peer) convertStatusLocked(status *peerwire.Status, proximity protocol.Proximity, now time.Time) client.Candidate {
+	candidate := client.Candidate{
+		Position: status.Position, SpareKbps: status.ComputeSpareKbps(p.getReachabilityLocked(now), proximity), Transports: status.Transports,
+		HoldsNext: status.HoldsNext(p.cache.describeNeedLocked()), Reachability: status.Reachability, Proximity: proximity,
+	}
 	candidate.Handle.Account = status.Ticket.Account
 	return candidate
 }
 
-// introduceNeighboursLocked answers with a sample of the neighbours that can serve need.
+// introduction is a neighbour that can serve a downloader.
+type introduction struct {
+	status peerwire.Status
+	// spareKbps is what the neighbour has for the downloader, and weight that of their route.
+	spareKbps uint32
+	weight    float64
+}
+
+// buildIntroductionLocked reports whether the neighbour r can serve need, which is that of s.
+func (s *sink) buildIntroductionLocked(r *pair, need peerwire.FindNeighbours, now time.Time) (built introduction, canServe bool) {
+	status := r.status.Extrapolate(now.Sub(r.statusAt))
+	if r.tradedCount == 0 || r.account == s.account || !r.hasValidTicketLocked(now) || status.Track != need.Track ||
+		!status.HoldsNext(need) || checkPolicies(&r.ticket.Locality, &s.ticket.Locality) != nil {
+		return built, false
+	}
+	status.Ticket, status.Peer, status.SpareKbps = *r.ticket, 0, r.limitClaim(status.SpareKbps)
+	status.ReclaimableKbps = uint16(r.limitClaim(uint32(status.ReclaimableKbps)))
+	proximity := r.ticket.Locality.MeasureProximity(&s.ticket.Locality)
+	built = introduction{status, status.ComputeSpareKbps(s.reachability, proximity), protocol.WeighRoute(status.Reachability, s.reachability, proximity)}
+	return built, built.spareKbps > 0 && built.weight > 0
+}
+
+// introduceNeighboursLocked answers with a sample of the neighbours that can serve need, by preference near ones.
 func (s *sink) introduceNeighboursLocked(need peerwire.FindNeighbours, now time.Time) {
 	if !s.limiter.AllowN(now, 1) {
 		return
 	}
-	var reply peerwire.Neighbours
-	isAllowed := s.relayBudget > 0 && s.canServeTrackLocked(need.Track, now)
-	for r := range s.peer.listNeighboursLocked() {
-		status := r.status.Extrapolate(now.Sub(r.statusAt))
-		if isAllowed && r.tradedCount > 0 && r.account != s.account && r.hasValidTicketLocked(now) &&
-			status.Track == need.Track && status.SpareKbps > 0 && status.HoldsNext(need) {
-			status.Ticket, status.Peer, status.SpareKbps = *r.ticket, 0, r.limitClaim(status.SpareKbps)
-			reply.Statuses = append(reply.Statuses, status)
+	var found []introduction
+	if s.relayBudget > 0 && s.canServeTrackLocked(need.Track, now) {
+		for r := range s.peer.listNeighboursLocked() {
+			if built, canServe := s.buildIntroductionLocked(r, need, now); canServe {
+				found = append(found, built)
+			}
 		}
 	}
-	statuses := reply.Statuses
-	rand.Shuffle(len(statuses), func(a, b int) { statuses[a], statuses[b] = statuses[b], statuses[a] })
+	rand.Shuffle(len(found), func(a, b int) { found[a], found[b] = found[b], found[a] })
 	// Saturated neighbours only fill the reply.
-	sort.SliceStable(statuses, func(a, b int) bool {
-		return min(statuses[a].SpareKbps, usefulSpareKbps) > min(statuses[b].SpareKbps, usefulSpareKbps)
+	slices.SortStableFunc(found, func(a, b introduction) int {
+		return cmp.Or(cmp.Compare(min(b.spareKbps, usefulSpareKbps), min(a.spareKbps, usefulSpareKbps)), cmp.Compare(b.weight, a.weight))
 	})
-	reply.Statuses = statuses[:min(len(statuses), pairing.MaxIntroductions)]
+	var reply peerwire.Neighbours
+	for _, built := range found[:min(len(found), pairing.MaxIntroductions)] {
+		reply.Statuses = append(reply.Statuses, built.status)
+	}
 	s.sendLocked(&reply)
 }
 
 // addIntroductionsLocked passes a reply to the planner. A ticket is verified only if its
 // holder is chosen.
 func (s *source) addIntroductionsLocked(reply *peerwire.Neighbours, now time.Time) {
-	p, need := s.peer, s.peer.cache.describeNeedLocked()
+	p, own := s.peer, s.peer.credentials.getLocality()
 	var candidates []pairing.Candidate
 	for _, status := range reply.Statuses {
-		if status.SpareKbps = s.limitClaim(status.SpareKbps); status.Track == s.track {
-			candidates = append(candidates, pairing.Candidate{Candidate: convertStatus(&status, need), Ticket: &status.Ticket})
+		if status.Track == s.track && checkPolicies(&status.Ticket.Locality, own) == nil {
+			candidate := p.convertStatusLocked(&status, own.MeasureProximity(&status.Ticket.Locality), now)
+			candidate.SpareKbps = s.limitClaim(candidate.SpareKbps)
+			candidates = append(candidates, pairing.Candidate{Candidate: candidate, Ticket: &status.Ticket})
 		}
 	}
 	p.downloader.planner.AddIntroductions(s.plan, candidates, now)

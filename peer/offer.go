@@ -45,7 +45,9 @@ func (s *source) connect(transport Transport) (Conn, error) {
 	}
 	select {
 	case answer := <-s.answer:
-		return connect(answer)
+		conn, err := connect(answer)
+		s.recordConnection(err)
+		return conn, err
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
@@ -59,9 +61,10 @@ func (s *source) sendOffer(kind TransportKind, payload []byte) (err error) {
 		return context.Cause(s.ctx)
 	}
 	now := time.Now()
+	s.reachability, s.proximity = s.plan.Reachability, s.plan.Proximity
 	offer := &peerwire.Offer{
 		TitleID: p.title.ID(), Track: s.track, Ticket: p.credentials.ticket.Ticket, SentAt: p.credentials.ticket.ServiceTime(now).Unix(),
-		Standby: !s.plan.HasSlot(), Transport: uint8(kind), Payload: payload,
+		Standby: !s.plan.HasSlot(), Reachability: p.getReachabilityLocked(now), Transport: uint8(kind), Payload: payload,
 	}
 	if s.plan.IsRelayed() {
 		err = s.sealOfferLocked(offer, now)
@@ -88,7 +91,8 @@ func (s *source) sealOfferLocked(offer *peerwire.Offer, now time.Time) error {
 	if err != nil {
 		return fmt.Errorf("introduction: %w", err)
 	}
-	s.ticket, s.sharedKey = ticket, sharedKey
+	s.sharedKey = sharedKey
+	s.setTicketLocked(ticket)
 	sealed := &peerwire.SealedOffer{Sender: p.credentials.keyPair.Public, Receiver: ticket.Key, Envelope: s.sharedKey.Seal(offer)}
 	s.relay, s.offerID = &relay.pair, sealed.Nonce
 	relay.sendLocked(sealed)

@@ -20,6 +20,8 @@ const (
 	saturatedSlotCount = 2
 	// maxScoredKbps bounds the benefit of claiming more capacity than is real.
 	maxScoredKbps = 50_000
+	// localSourceWeight is the weight of a source in the Peer's own network.
+	localSourceWeight = 8
 )
 
 // updatePairsLocked passes the current demand to the planner, and drops a source that
@@ -31,6 +33,7 @@ func (d *downloader) updatePairsLocked(now time.Time) {
 	var demand pairing.Demand
 	if slotCount := d.planner.CountSlots(now); d.canOfferLocked(now) {
 		demand = pairing.Demand{SlotCount: d.env.policy.MinSources, RequiredSlotCount: 1, IsStarved: d.isStarved(now)}
+		demand.Reachability, demand.HasNetwork = d.env.getReachabilityLocked(now), d.env.credentials.getLocality().Labels.Network != 0
 		if d.isBufferLowLocked(now) {
 			demand.RequiredSlotCount = d.env.policy.MinSources
 		}
@@ -82,7 +85,15 @@ func (p *Peer) restartPairingLocked() {
 	}
 }
 
-// findSlowestSourceLocked returns the established source that has delivered least, or nil.
+// getWeight returns the factor by which s may be slower than a source in another network, and still be preferred to it.
+func (s *source) getWeight() float64 {
+	if s.proximity.IsSameNetwork() {
+		return localSourceWeight
+	}
+	return 1
+}
+
+// findSlowestSourceLocked returns the established source that has delivered least for its weight, or nil.
 func (d *downloader) findSlowestSourceLocked(now time.Time) *source {
 	established := slices.DeleteFunc(slices.Clone(d.sources), func(s *source) bool {
 		return s.state != pairActive || now.Sub(s.stateSince) < d.env.policy.IdleTimeout
@@ -90,7 +101,7 @@ func (d *downloader) findSlowestSourceLocked(now time.Time) *source {
 	if len(established) == 0 {
 		return nil
 	}
-	return slices.MinFunc(established, func(a, b *source) int { return cmp.Compare(a.recentBytes, b.recentBytes) })
+	return slices.MinFunc(established, func(a, b *source) int { return cmp.Compare(a.recentBytes*a.getWeight(), b.recentBytes*b.getWeight()) })
 }
 
 func (d *downloader) dropSlowestSourceLocked(now time.Time) {

@@ -14,7 +14,7 @@ const (
 	// standbySinksPerSlot limits an uploader's standby pairs.
 	standbySinksPerSlot = 2
 	// reservationTimeout is how long a connected downloader may leave unused the slot that
-	// its offer reserved.
+	// its connection reserved.
 	reservationTimeout = 2 * time.Second
 	// fundingTimeout is how long a standby pair may have no commitment.
 	fundingTimeout = client.ExchangeInterval + 20*time.Second
@@ -32,12 +32,9 @@ func (s *sink) grantSlotLocked(now time.Time) {
 	if s.state != pairStandby {
 		return
 	}
-	if index := slices.Index(p.uploader.standbySinks, s); index >= 0 {
-		if len(p.uploader.sinks) >= p.uploader.getMaxSinksLocked() || !s.hasValidTicketLocked(now) {
-			s.stopLocked(now)
-			return
-		}
-		p.uploader.standbySinks, p.uploader.sinks = slices.Delete(p.uploader.standbySinks, index, index+1), append(p.uploader.sinks, s)
+	if !s.hasValidTicketLocked(now) || !s.takeSlotLocked() {
+		s.stopLocked(now)
+		return
 	}
 	s.state, s.stateSince, s.paidAt = pairActive, now, now.Add(-s.unpaidSlotTime)
 	p.announcer.announceLocked(now)
@@ -53,11 +50,15 @@ func (u *uploader) maintainStandbySinksLocked(now time.Time) {
 		}
 		return isUnused
 	})
-	maxCount := u.getMaxStandbySinksLocked()
-	for index, s := range u.standbySinks {
+	maxCount, count := u.getMaxStandbySinksLocked(), 0
+	for _, s := range u.standbySinks {
 		s.checkTimeoutLocked(now)
+		if s.state == pairStandby {
+			count++
+		}
+		isSurplus := maxCount == 0 || s.state == pairStandby && count > maxCount
 		isUnfunded := !s.isFunded && now.Sub(s.stateSince) > fundingTimeout
-		if index >= maxCount || u.env.exclusions.isBanned(s.account, now) || isUnfunded || s.isStatusOverdue(now) || !s.hasValidTicketLocked(now) {
+		if isSurplus || u.env.exclusions.isBanned(s.account, now) || isUnfunded || s.isStatusOverdue(now) || !s.hasValidTicketLocked(now) {
 			s.stopLocked(now)
 		}
 	}
@@ -74,9 +75,10 @@ func (s *source) maintainStandbyLocked(now time.Time) {
 	s.checkRequestsLocked(now) // A chunk may have been in transit when the slot was released.
 	if s.updateMatchLocked(now); !s.statusAt.IsZero() {
 		status := s.status.Extrapolate(now.Sub(s.statusAt))
-		s.plan.SpareKbps = status.SpareKbps
-		isTooBusy := status.SpareKbps < usefulSpareKbps && !p.downloader.hasEmptySlotLocked(now)
-		if s.plan.IsMismatched() || isTooBusy || !p.election.mayHoldNextLocked(convertStatus(&status, p.cache.describeNeedLocked())) {
+		candidate := p.convertStatusLocked(&status, s.proximity, now)
+		s.plan.SpareKbps, s.plan.Proximity = candidate.SpareKbps, s.proximity
+		isTooBusy := candidate.SpareKbps < usefulSpareKbps && !p.downloader.hasEmptySlotLocked(now)
+		if s.plan.IsMismatched() || isTooBusy || !p.election.mayHoldNextLocked(candidate) {
 			s.plan.SpareKbps = 0
 		}
 	}

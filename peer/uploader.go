@@ -20,14 +20,15 @@ type uploader struct {
 	env   *environment
 	cache *chunkCache
 
-	// sinks hold an upload slot, or have reserved one, and standbySinks do not.
+	// sinks hold an upload slot, or have reserved one. standbySinks do not, and include the offers that are connecting.
 	sinks, standbySinks []*sink
+	slotState
 	uploadQueue
 }
 
 // computeSpareKbpsLocked returns the value of Announce.SpareKbps.
 func (u *uploader) computeSpareKbpsLocked(now time.Time) uint32 {
-	if len(u.sinks) >= u.getMaxSinksLocked() {
+	if u.countSlotsLocked() >= u.getMaxSinksLocked() {
 		return 0
 	}
 	capacityKbps := float64(u.getUploadRateLocked()) / 1000
@@ -47,11 +48,17 @@ func (u *uploader) computeSpareKbpsLocked(now time.Time) uint32 {
 // maintainSinksLocked applies the timeouts of each sink, and the upload settings.
 func (u *uploader) maintainSinksLocked(now time.Time) {
 	u.maintainStandbySinksLocked(now)
+	u.updatePreemptionsLocked(now)
 	maxSinks := u.getMaxSinksLocked()
+	if maxSinks > 0 {
+		maxSinks += len(u.preemptions)
+	}
 	for index, s := range u.sinks {
 		s.checkTimeoutLocked(now)
+		s.recordUploadLocked(now)
 		switch {
-		case index >= maxSinks || u.env.exclusions.isBanned(s.account, now) || !s.isAuthorizedLocked(now):
+		case index >= maxSinks || u.env.exclusions.isBanned(s.account, now) || !s.isAuthorizedLocked(now),
+			checkPolicies(u.env.credentials.getLocality(), &s.ticket.Locality) != nil:
 			s.stopLocked(now)
 		case s.state != pairActive:
 		case s.isOwedTokens() && now.Sub(s.owedSince) > paymentTimeout:
@@ -79,10 +86,10 @@ func (u *uploader) getSpareUploadLocked(now time.Time) int64 {
 
 // getMaxSinksLocked returns the number of upload slots, which is 0 while uploads are off.
 func (u *uploader) getMaxSinksLocked() int {
-	if !u.env.canShareLocked() || u.env.settings.UploadBitsPerSecond == 0 {
+	if !u.env.canShareLocked() || u.env.settings.UploadBitsPerSecond == 0 || !u.env.credentials.getLocality().Policy.AllowsUpload() {
 		return 0
 	}
 	countSlots := func(rate int64) int { return int(min(minSinkSlots+rate/sinkSlotBitsPerSecond, maxSinkSlots)) }
 	// A lower rate admits fewer downloaders, but only a lower cap drops any.
-	return max(countSlots(u.getUploadRateLocked()), min(len(u.sinks), countSlots(u.env.settings.UploadBitsPerSecond)))
+	return max(countSlots(u.getUploadRateLocked()), min(u.countSlotsLocked(), countSlots(u.env.settings.UploadBitsPerSecond)))
 }

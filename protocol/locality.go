@@ -124,12 +124,3 @@ func (l *TicketLocality) MeasureProximity(other *TicketLocality) Proximity {
 		l.NextLabels.MeasureProximity(other.Labels),
 	)
 }
-
-// PredictConnectivityAt is PredictConnectivity for two viewers at a known proximity. Behind one
-// address, the local network or the NAT itself connects them.
-func PredictConnectivityAt(a, b Reachability, proximity Proximity) Connectivity {
-	if proximity == ProximityAddress {
-		return ConnectivityLikely
-	}
-	return PredictConnectivity(a, b)
-}

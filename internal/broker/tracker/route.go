@@ -3,26 +3,10 @@ package tracker
 import "github.com/novellastream/chunkpay/protocol"
 
 // This file decides whether two members can pair, and how much their route is worth.
-// journal/decisions/matching-by-route.md has the measurements.
 
-// proximityFactors multiply the score of an uploader.
-var proximityFactors = [protocol.ProximityCount]float64{
-	protocol.ProximityDistant:          1,
-	protocol.ProximityRegion:           2,
-	protocol.ProximityNetwork:          16,
-	protocol.ProximityNetworkAndRegion: 32,
-	protocol.ProximityAddress:          256,
-}
-
-// Further factors on the score of an uploader.
-const (
-	// An open uploader is kept for the viewers that can reach nobody else, and an uploader behind a
-	// symmetric NAT is used by the few that can reach it.
-	openUploaderFactor, symmetricUploaderFactor = 0.25, 2
-	// Among the uploaders that are unlikely to connect, the tracker first names those that claim to be
-	// open, and last those to which viewers behind a symmetric NAT have not connected.
-	openClaimFactor, filteredFactor = 64, 1.0 / 64
-)
+// filteredFactor is on the score of an uploader to which viewers behind a symmetric NAT have not connected, for
+// another such viewer.
+const filteredFactor = 1.0 / 64
 
 // getBelievedReachability returns the announced reachability of an uploader, in which only evidence makes the NAT open.
 func (m *Member) getBelievedReachability() protocol.Reachability {
@@ -55,7 +39,7 @@ func findRoute(uploader, requester *Member) route {
 	if protocol.AllowsPair(uploader.locality.Policy, requester.locality.Policy, r.proximity) {
 		r.connectivity = protocol.PredictConnectivityAt(r.reachability, requester.reachability, r.proximity)
 	}
-	if r.proximity.IsSameNetwork() || r.reachability.NAT == protocol.NATOpen && requester.reachability.NeedsOpenUploader() {
+	if protocol.CanReclaim(r.reachability, requester.reachability, r.proximity) {
 		r.spareKbps += min(uint32(uploader.reclaimableKbps), ^r.spareKbps)
 	}
 	return r
@@ -63,22 +47,18 @@ func findRoute(uploader, requester *Member) route {
 
 // computeScoreFactor returns the factor on the score of uploader.
 func (r route) computeScoreFactor(uploader, requester *Member) float64 {
-	factor := proximityFactors[r.proximity]
+	proximity := r.proximity
 	if uploader.claimedNetwork != 0 && uploader.claimedNetwork == requester.claimedNetwork {
-		factor = max(factor, proximityFactors[protocol.ProximityNetwork])
+		proximity = max(proximity, protocol.ProximityNetwork)
 	}
-	isUnlikely := r.connectivity == protocol.ConnectivityUnlikely
-	switch {
-	case isUnlikely && uploader.account.openWeight < 0:
-		return factor * filteredFactor
-	case isUnlikely && uploader.reachability.NAT == protocol.NATOpen:
-		return factor * openClaimFactor
-	case r.reachability.NAT == protocol.NATOpen && !requester.reachability.NeedsOpenUploader():
-		return factor * openUploaderFactor
-	case r.reachability.NAT == protocol.NATSymmetric:
-		return factor * symmetricUploaderFactor
+	if r.connectivity != protocol.ConnectivityUnlikely {
+		return protocol.WeighRoute(r.reachability, requester.reachability, proximity)
 	}
-	return factor
+	if uploader.account.openWeight < 0 {
+		return filteredFactor * protocol.WeighRoute(r.reachability, requester.reachability, proximity)
+	}
+	// A claim to be open only orders the uploaders that are unlikely to connect.
+	return protocol.WeighRoute(uploader.reachability, requester.reachability, proximity)
 }
 
 // routeClass is a small number for a believed reachability, with which a scan skips an uploader without
@@ -122,7 +102,7 @@ var usableClassTable = func() (table [reachabilityClassCount][protocol.Connectiv
 			withReclaimable := classSet(1)<<uploaderClass | 1<<(uploaderClass+reclaimableClass)
 			usable.local |= withReclaimable
 			usable.external |= 1 << uploaderClass
-			if uploader.NAT == protocol.NATOpen && requester.NeedsOpenUploader() {
+			if protocol.CanReclaim(uploader, requester, protocol.ProximityDistant) {
 				usable.external |= withReclaimable
 			}
 		}

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -36,13 +38,16 @@ func (l *candidateList) dropExpired(now time.Time) {
 }
 
 // takeBest removes and returns the candidate with the highest score.
-func (l *candidateList) takeBest(p *Planner, isStandby bool) (best Candidate, found bool) {
+func (l *candidateList) takeBest(p *Planner, isStandby bool, minProximity protocol.Proximity) (best Candidate, found bool) {
 	l.candidates = slices.DeleteFunc(l.candidates, func(candidate Candidate) bool {
 		return candidate.Relay != nil && !candidate.Relay.canRelay() || p.HasPairWith(candidate.Handle.Account)
 	})
 	bestIndex, bestScore := -1, 0.0
 	for index := range l.candidates {
-		score := p.host.ScoreCandidate(&l.candidates[index], isStandby)
+		if l.candidates[index].Proximity < minProximity {
+			continue
+		}
+		score := p.scoreCandidate(&l.candidates[index], isStandby)
 		if score > 0 && l.candidates[index].isPrefunded {
 			score = math.Inf(1)
 		}

@@ -39,8 +39,8 @@ const (
 // Host carries out a Planner's decisions. Its methods may read the Planner, and
 // Disconnect may call Remove.
 type Host interface {
-	// ScoreCandidate returns 0 if candidate is unusable. The Planner offers to the
-	// highest score, and of equal ones to the first.
+	// ScoreCandidate returns 0 if candidate is unusable. The Planner applies the weight
+	// of its route, and offers to the highest score, and of equal ones to the first.
 	ScoreCandidate(candidate *Candidate, isStandby bool) float64
 	// Connect starts an offer, through pair.Relay or else through Planner.SendOffer.
 	// The host reports the outcome with Planner.MarkConnected or Planner.Remove.
@@ -79,6 +79,10 @@ type Demand struct {
 	// IsStarved means that the current uploaders are not enough, so their neighbours
 	// may not be either.
 	IsStarved bool
+	// Reachability is the viewer's own.
+	Reachability protocol.Reachability
+	// HasNetwork is true if the viewer's ticket has the label of a network, so that others can be local to it.
+	HasNetwork bool
 }
 
 // Candidate is an uploader that the tracker or a neighbour has named.

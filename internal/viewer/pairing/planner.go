@@ -6,6 +6,7 @@ import (
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -38,6 +39,7 @@ type Planner struct {
 	tracker       trackerSearch
 	funds         funds
 	churn         churnEstimate
+	local         localSearch
 }
 
 // NewPlanner returns a Planner with no pairs.
@@ -125,6 +127,9 @@ func (p *Planner) Update(demand Demand, now time.Time) (isComplete bool) {
 	for counts.standby < reserveSize && counts.connecting < maxConnectingCount && p.offerForStandby(now) {
 		counts = p.countPairs(now)
 	}
+	if reserveSize > 0 && counts.connecting < maxConnectingCount {
+		p.addLocalPairs(now)
+	}
 	if canOpen {
 		p.requestFunds(counts)
 	}
@@ -170,9 +175,9 @@ func (p *Planner) rankStandby(pair *Pair) int {
 	case pair.isMismatched, pair.hasSlot || pair.SpareKbps == 0 || !pair.isConnected || pair.IsRelayed() && p.unusedPairCount >= maxUnusedPairs:
 		return 0
 	case pair.isFunded:
-		return 2
+		return 1 + protocol.ProximityCount + int(pair.Proximity)
 	}
-	return 1
+	return 1 + int(pair.Proximity)
 }
 
 // offerForSlot starts a pair for an empty slot, or else a search for candidates.
@@ -190,7 +195,7 @@ func (p *Planner) offerForSlot(counts pairCounts, now time.Time) bool {
 			return false
 		}
 	}
-	if candidate, found := p.tracker.candidates.takeBest(p, false); found {
+	if candidate, found := p.tracker.candidates.takeBest(p, false, protocol.ProximityDistant); found {
 		p.unusedPairCount = min(p.unusedPairCount, maxUnusedPairs-1)
 		p.startPair(&Pair{Candidate: candidate, hasSlot: true}, now)
 		return true
@@ -222,7 +227,11 @@ func (p *Planner) offerForStandby(now time.Time) bool {
 }
 
 func (p *Planner) offerToIntroduced(isStandby bool, now time.Time) bool {
-	candidate, found := p.introductions.candidates.takeBest(p, isStandby)
+	return p.offerToNearIntroduced(isStandby, protocol.ProximityDistant, now)
+}
+
+func (p *Planner) offerToNearIntroduced(isStandby bool, minProximity protocol.Proximity, now time.Time) bool {
+	candidate, found := p.introductions.candidates.takeBest(p, isStandby, minProximity)
 	if found {
 		candidate.Relay.relayBudget--
 		p.introductions.unusedRequestCount = 0

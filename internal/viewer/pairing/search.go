@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -30,6 +31,8 @@ type trackerSearch struct {
 	isSearching bool
 	// isExhausted is set by a reply which shows that another would name nobody new.
 	isExhausted bool
+	// wasSymmetric is true if the tracker knew at the last search that the viewer is behind a symmetric NAT.
+	wasSymmetric bool
 }
 
 func (t *trackerSearch) isPending(now time.Time) bool {
@@ -49,12 +52,16 @@ func (p *Planner) search(now time.Time) {
 	t.shortageAt = now
 	// A relay whose offers all fail may be keeping the viewer from other uploaders.
 	isExhausted := t.isExhausted && !slices.ContainsFunc(p.pairs, func(pair *Pair) bool { return pair.failedRelayCount >= maxFailedRelays })
+	// A joiner learns its NAT after its first search, whose candidates it then mostly cannot reach.
+	isSymmetric := p.demand.Reachability.NAT == protocol.NATSymmetric
+	isExhausted = isExhausted && (t.wasSymmetric || !isSymmetric)
 	switch {
 	case t.isPending(now):
 	case chainCount == 0 && (isExhausted || t.interval > client.ExchangeInterval/2):
 		p.service.FindPeersLater(trackerCandidateCount)
 	case now.Sub(t.searchedAt) >= t.interval:
 		t.isSearching, t.searchedAt, t.interval = true, now, max(2*t.interval, searchTimeout)
+		t.wasSymmetric = isSymmetric
 		p.service.FindAndFundPeers(trackerCandidateCount, chainCount)
 	}
 }
@@ -66,7 +73,7 @@ func (p *Planner) AddTrackerCandidates(candidates []client.Candidate, hasCrowd b
 	t.candidates, t.isSearching = candidateList{make([]Candidate, len(candidates)), now}, false
 	for index, candidate := range candidates {
 		t.candidates.candidates[index] = Candidate{Candidate: candidate, isPrefunded: p.service.IsFunded(candidate)}
-		if candidate.SpareKbps >= UsefulSpareKbps && !p.HasPairWith(candidate.Handle.Account) && p.host.ScoreCandidate(&t.candidates.candidates[index], true) > 0 {
+		if candidate.SpareKbps >= UsefulSpareKbps && !p.HasPairWith(candidate.Handle.Account) && p.scoreCandidate(&t.candidates.candidates[index], true) > 0 {
 			usableCount++
 		}
 	}

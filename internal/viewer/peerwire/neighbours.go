@@ -19,7 +19,7 @@ const (
 
 const (
 	// maxBoxSize holds an Offer with the largest transport payload.
-	maxBoxSize = protocol.MaxSignalSize + 352
+	maxBoxSize = protocol.MaxSignalSize + 384
 	// minLeadChunks is how far ahead an uploader must play to be expected to fetch
 	// chunks before the requester does.
 	minLeadChunks = 2
@@ -38,6 +38,8 @@ type Status struct {
 	HeldBehind, HeldAhead uint32
 	SpareKbps             uint32
 	Transports            uint8
+	Reachability          protocol.Reachability
+	ReclaimableKbps       uint16
 }
 
 // Type implements protocol.Message.
@@ -54,12 +56,22 @@ func (m *Status) Transcode(c *codec.Codec) {
 	c.Uint32(&m.HeldAhead)
 	c.Uint32(&m.SpareKbps)
 	c.Uint8(&m.Transports)
+	m.Reachability.Transcode(c)
+	c.Uint16(&m.ReclaimableKbps)
 }
 
 // Extrapolate returns the status after elapsed more of playback.
 func (m Status) Extrapolate(elapsed time.Duration) Status {
 	m.Position += uint32(elapsed.Minutes() * float64(m.ChunksPerMinute))
 	return m
+}
+
+// ComputeSpareKbps returns the capacity that the viewer has for a downloader at the given proximity.
+func (m *Status) ComputeSpareKbps(downloader protocol.Reachability, proximity protocol.Proximity) uint32 {
+	if protocol.CanReclaim(m.Reachability, downloader, proximity) {
+		return m.SpareKbps + min(uint32(m.ReclaimableKbps), ^m.SpareKbps)
+	}
+	return m.SpareKbps
 }
 
 // HoldsNext reports whether the viewer holds the first chunk that requester lacks, or plays
