@@ -44,6 +44,8 @@ type announcer struct {
 	leadLimit     time.Duration
 	// isLeaving is set from Linger until playback resumes. No announcement is worth a frame meanwhile.
 	isLeaving bool
+	// Until quietUntil no announcement is worth a frame either, since a whole audience may have changed its title.
+	quietUntil time.Time
 }
 
 // announceLocked tells the tracker of a change that affects its matching.
@@ -92,7 +94,7 @@ func (a *announcer) announceLocked(now time.Time) {
 	// out while other viewers keep its own buffer filled. Other changes wait for the periodic frame.
 	isSupplied := a.env.window.isPlaying(now) && now.Sub(a.origin.fetchedAt) > maxAnnounceInterval
 	isUrgent := hasUnknownLead || changed && spareKbps > previous && spareKbps >= urgentSpareKbps && !isSupplied
-	if isUrgent && !a.isLeaving {
+	if isUrgent && !a.isLeaving && !now.Before(a.quietUntil) {
 		a.env.client.FlushAnnounce()
 	}
 }
@@ -127,10 +129,17 @@ func (a *announcer) hasPositionDriftedLocked(now time.Time) bool {
 // sendAnnounceLocked passes the announcement to the client, together with the
 // bytes received since the previous one.
 func (a *announcer) sendAnnounceLocked() {
-	peerKiB, originKiB := uint32(a.env.statistics.PeerBytes>>10), uint32(a.env.statistics.OriginBytes>>10)
-	a.env.client.Report(client.Report{PeerKiB: peerKiB - a.reportedPeerKiB, OriginKiB: originKiB - a.reportedOriginKiB})
-	a.reportedPeerKiB, a.reportedOriginKiB = peerKiB, originKiB
+	if a.env.handedOver {
+		return // The next Peer speaks for the connection.
+	}
+	a.sendReportLocked()
 	if err := a.env.client.Announce(a.announced); err != nil {
 		a.env.logger.Warn("announcement failed", "error", err)
 	}
+}
+
+func (a *announcer) sendReportLocked() {
+	peerKiB, originKiB := uint32(a.env.statistics.PeerBytes>>10), uint32(a.env.statistics.OriginBytes>>10)
+	a.env.client.Report(client.Report{PeerKiB: peerKiB - a.reportedPeerKiB, OriginKiB: originKiB - a.reportedOriginKiB})
+	a.reportedPeerKiB, a.reportedOriginKiB = peerKiB, originKiB
 }

@@ -94,13 +94,25 @@ func (f replayFilter) admitOffer(id peerwire.Nonce, sentAt, serviceTime int64) b
 // acceptOfferLocked starts a sink for an offer from account, or returns the reason to decline it.
 func (p *Peer) acceptOfferLocked(offer *peerwire.Offer, account payword.AccountID, respond responder, now time.Time) error {
 	transport := p.findTransport(offer.Transport)
-	// One pair that is ending is allowed, as after a seek. More would hold the slots of other accounts.
-	ownSinks := slices.DeleteFunc(slices.Concat(p.uploader.sinks, p.uploader.standbySinks), func(s *sink) bool { return s.account != account })
 	switch {
 	case offer.TitleID != p.title.ID() || !p.hasTrackLocked(offer.Track):
 		return fmt.Errorf("the peer neither plays nor holds track %d of this manifest", offer.Track)
 	case transport == nil:
 		return fmt.Errorf("transport %d is not supported", offer.Transport)
+	}
+	if err := p.checkOfferLocked(offer, account, now); err != nil {
+		return err
+	}
+	s := p.addSinkLocked(offer, account, p.client.NewPayee(account), now)
+	s.start(offer.Standby, func() (Conn, error) { return s.accept(transport, offer.Payload, respond) })
+	return nil
+}
+
+// checkOfferLocked returns the reason why account may not have the pair that offer asks for, if any.
+func (p *Peer) checkOfferLocked(offer *peerwire.Offer, account payword.AccountID, now time.Time) error {
+	// One pair that is ending is allowed, as after a seek. More would hold the slots of other accounts.
+	ownSinks := slices.DeleteFunc(slices.Concat(p.uploader.sinks, p.uploader.standbySinks), func(s *sink) bool { return s.account != account })
+	switch {
 	case p.exclusions.isBanned(account, now):
 		return fmt.Errorf("account %v is banned", account)
 	case len(ownSinks) > 1 || len(ownSinks) == 1 && ownSinks[0].state != pairDraining:
@@ -114,28 +126,34 @@ func (p *Peer) acceptOfferLocked(offer *peerwire.Offer, account payword.AccountI
 		return err
 	}
 	remote := neighbour{reachability: offer.Reachability, proximity: own.MeasureProximity(&offer.Ticket.Locality)}
-	if err := p.uploader.checkOfferLimitsLocked(&remote, offer.Standby, now); err != nil {
-		return err
-	}
-	s := &sink{pair: p.newPair(account, offer.Track, now), payee: p.client.NewPayee(account), settled: make(chan struct{})}
+	return p.uploader.checkOfferLimitsLocked(&remote, offer.Standby, now)
+}
+
+func (p *Peer) addSinkLocked(offer *peerwire.Offer, account payword.AccountID, payee *client.Payee, now time.Time) *sink {
+	s := &sink{pair: p.newPair(account, offer.Track, now), payee: payee, settled: make(chan struct{})}
 	s.reachability = offer.Reachability
 	s.setTicketLocked(&offer.Ticket)
 	p.uploader.standbySinks = append(p.uploader.standbySinks, s)
+	return s
+}
+
+// start runs the sink on the connection that connect returns.
+func (s *sink) start(isStandby bool, connect func() (Conn, error)) {
+	p := s.peer
 	greetLocked := func(now time.Time) {
 		s.greetLocked(now)
-		if !offer.Standby && s.takeSlotLocked() {
+		if !isStandby && s.takeSlotLocked() {
 			p.announcer.announceLocked(now)
 		}
 	}
 	p.pairGoroutines.Go(func() {
-		conn, err := s.accept(transport, offer.Payload, respond)
+		conn, err := connect()
 		if err == nil {
 			err = s.runConnection(conn, greetLocked, s.readMessages, s.writeMessages)
 		}
 		s.finish("uploader", err)
 		s.release()
 	})
-	return nil
 }
 
 func (s *sink) accept(transport Transport, offer []byte, respond responder) (Conn, error) {

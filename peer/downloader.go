@@ -26,6 +26,8 @@ type downloader struct {
 	sources []*source
 	// planner is nil without a gateway.
 	planner *pairing.Planner
+	// handover holds the pairs of the previous title until the Peer first needs uploaders, and is otherwise nil.
+	handover *pairing.Handover
 	// bufferLowAt is the last time that the buffer was low or a surplus source was dropped.
 	bufferLowAt time.Time
 	// progressAt is the last time that the buffer was not low, or rose by

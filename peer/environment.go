@@ -31,7 +31,9 @@ type environment struct {
 	// may call the client, but not a Store, a Transport's Offer or Answer, or a Conn's Read or Write.
 	mutex             sync.Mutex
 	closed, suspended bool
-	settings          Settings
+	// handedOver is set by HandOver, from which on the Peer only uploads.
+	handedOver bool
+	settings   Settings
 	// peersEnabled is the operator's rollout setting for the account.
 	peersEnabled   bool
 	credentials    credentials

@@ -62,10 +62,8 @@ func (s *source) sendOffer(kind TransportKind, payload []byte) (err error) {
 	}
 	now := time.Now()
 	s.reachability, s.proximity = s.plan.Reachability, s.plan.Proximity
-	offer := &peerwire.Offer{
-		TitleID: p.title.ID(), Track: s.track, Ticket: p.credentials.ticket.Ticket, SentAt: p.credentials.ticket.ServiceTime(now).Unix(),
-		Standby: !s.plan.HasSlot(), Reachability: p.getReachabilityLocked(now), Transport: uint8(kind), Payload: payload,
-	}
+	offer := s.buildOfferLocked(now)
+	offer.Transport, offer.Payload = uint8(kind), payload
 	if s.plan.IsRelayed() {
 		err = s.sealOfferLocked(offer, now)
 	} else {
@@ -76,6 +74,15 @@ func (s *source) sendOffer(kind TransportKind, payload []byte) (err error) {
 		p.statistics.OfferCount++
 	}
 	return err
+}
+
+// buildOfferLocked returns an offer without a transport.
+func (s *source) buildOfferLocked(now time.Time) *peerwire.Offer {
+	p := s.peer
+	return &peerwire.Offer{
+		TitleID: p.title.ID(), Track: s.track, Ticket: p.credentials.ticket.Ticket, SentAt: p.credentials.ticket.ServiceTime(now).Unix(),
+		Standby: !s.plan.HasSlot(), Reachability: p.getReachabilityLocked(now),
+	}
 }
 
 // sealOfferLocked sends offer through the neighbour that introduced the uploader.

@@ -30,6 +30,10 @@ func (d *downloader) updatePairsLocked(now time.Time) {
 	if d.planner == nil {
 		return
 	}
+	if handover := d.handover; handover != nil && d.canOfferLocked(now) {
+		d.handover = nil
+		d.planner.Adopt(handover, d.env.policy.MinSources, now)
+	}
 	var demand pairing.Demand
 	if slotCount := d.planner.CountSlots(now); d.canOfferLocked(now) {
 		demand = pairing.Demand{SlotCount: d.env.policy.MinSources, RequiredSlotCount: 1, IsStarved: d.isStarved(now)}
@@ -61,7 +65,8 @@ func (d *downloader) canOfferLocked(now time.Time) bool {
 // canDownloadLocked reports whether the settings allow buying another chunk.
 func (d *downloader) canDownloadLocked() bool {
 	limit := d.env.settings.SpendingLimit
-	return d.env.canShareLocked() && (limit == 0 || uint64(d.env.usage.readStats().CreditPaid)+uint64(d.env.client.Parameters().Price) <= limit)
+	return d.env.canShareLocked() && !d.env.handedOver &&
+		(limit == 0 || uint64(d.env.usage.readStats().CreditPaid)+uint64(d.env.client.Parameters().Price) <= limit)
 }
 
 // isSearchingLocked reports whether candidates for an empty slot are about to arrive.

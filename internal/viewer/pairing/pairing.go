@@ -42,7 +42,7 @@ type Host interface {
 	// ScoreCandidate returns 0 if candidate is unusable. The Planner applies the weight
 	// of its route, and offers to the highest score, and of equal ones to the first.
 	ScoreCandidate(candidate *Candidate, isStandby bool) float64
-	// Connect starts an offer, through pair.Relay or else through Planner.SendOffer.
+	// Connect starts an offer, through pair.Relay or else through Planner.SendOffer, or resumes a kept pair.
 	// The host reports the outcome with Planner.MarkConnected or Planner.Remove.
 	Connect(pair *Pair)
 	// Activate asks the uploader of a connected pair for an upload slot.
@@ -105,7 +105,8 @@ type Pair struct {
 	// Payer is nil until funding is requested. The host closes it.
 	Payer *client.Payer
 
-	offeredAt time.Time
+	// From overdueAt on, an unconnected pair is no longer likely to connect.
+	offeredAt, overdueAt time.Time
 	// requestedAt is the time of the last request for introductions.
 	requestedAt time.Time
 	// relayBudget is the number of offers that the uploader will still relay.
@@ -117,21 +118,22 @@ type Pair struct {
 	// hasPendingRequest is set while a request for introductions is unanswered.
 	hasPendingRequest bool
 	hasDelivered      bool
+	isKept            bool
 	isMismatched      bool
 }
 
 // HasSlot reports whether the viewer downloads from the pair, or will once it connects.
 func (p *Pair) HasSlot() bool { return p.hasSlot }
 
-// IsRelayed reports whether the pair was signalled through a neighbour.
-func (p *Pair) IsRelayed() bool { return p.Ticket != nil }
+// IsRelayed reports whether the pair was signalled without a gateway: through a neighbour, or on a kept connection.
+func (p *Pair) IsRelayed() bool { return p.Ticket != nil || p.isKept }
 
 // isOverdue reports whether the pair is no longer likely to connect.
 func (p *Pair) isOverdue(now time.Time) bool {
-	return !p.isConnected && now.Sub(p.offeredAt) > overdueDelay
+	return !p.isConnected && now.After(p.overdueAt)
 }
 
 // canRelay reports whether an offer through the pair is likely to be delivered.
 func (p *Pair) canRelay() bool {
-	return p.relayBudget > 0 && p.failedRelayCount < maxFailedRelays && !p.isMismatched
+	return p.isConnected && p.relayBudget > 0 && p.failedRelayCount < maxFailedRelays && !p.isMismatched
 }

@@ -63,7 +63,7 @@ func (p *Planner) IsSearching(now time.Time) bool {
 // CountSlots returns the number of pairs that hold a slot, or are likely to soon.
 func (p *Planner) CountSlots(now time.Time) int { return p.countPairs(now).slots }
 
-// pairCounts leaves out mismatched pairs, and overdue pairs except in connecting.
+// pairCounts leaves out mismatched pairs, and overdue pairs except for the offers in connecting.
 type pairCounts struct {
 	slots, fundedSlots, connectingSlots, standby int
 	connected, connecting                        int
@@ -73,7 +73,7 @@ type pairCounts struct {
 
 func (p *Planner) countPairs(now time.Time) (counts pairCounts) {
 	for _, pair := range p.pairs {
-		if pair.isMismatched {
+		if pair.isMismatched || pair.isKept && pair.isOverdue(now) {
 			continue
 		}
 		if pair.isConnected {
@@ -84,7 +84,7 @@ func (p *Planner) countPairs(now time.Time) (counts pairCounts) {
 		switch {
 		case !pair.hasSlot:
 			counts.standby++
-		case pair.isFunded:
+		case pair.isFunded && pair.isConnected:
 			counts.slots, counts.fundedSlots = counts.slots+1, counts.fundedSlots+1
 		case pair.isConnected:
 			counts.slots++
@@ -241,7 +241,7 @@ func (p *Planner) offerToNearIntroduced(isStandby bool, minProximity protocol.Pr
 }
 
 func (p *Planner) startPair(pair *Pair, now time.Time) {
-	pair.offeredAt = now
+	pair.offeredAt, pair.overdueAt = now, now.Add(overdueDelay)
 	p.pairs = append(p.pairs, pair)
 	p.host.Connect(pair)
 }

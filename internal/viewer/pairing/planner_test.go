@@ -53,7 +53,7 @@ func (f *fixture) FindAndFundPeers(_, chainCount int) {
 }
 
 func (f *fixture) Connect(pair *Pair) {
-	if f.offered = append(f.offered, pair); pair.Relay == nil {
+	if f.offered = append(f.offered, pair); !pair.IsRelayed() {
 		_ = f.planner.SendOffer(pair, nil) // The fixture's service does not fail.
 	}
 }
