@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/viewer/peerwire"
@@ -27,6 +28,9 @@ type Connection struct {
 	// welcome and ticket are the last ones received, or nil.
 	welcome *client.Welcome
 	ticket  *client.Ticket
+	// connectedAt is the time of the first Welcome on the current link, or zero without one. A gateway repeats
+	// the Welcome to all its viewers at once, which must not make them all query the STUN servers.
+	connectedAt time.Time
 	// usage is that of the last Peer, or nil.
 	usage *clientUsage
 	// mayRenewLogin is true while the login token is older than peer.
@@ -50,6 +54,7 @@ func Connect(config client.Config) (*Connection, error) {
 	handlers.HandleChanged = forwardToPeer(c, (*Peer).broadcastHandle, handlers.HandleChanged)
 	handlers.Ticket = buildHandler(c, c.handleTicketLocked, handlers.Ticket)
 	handlers.Connected = buildHandler(c, c.handleWelcomeLocked, handlers.Connected)
+	handlers.Disconnected = buildHandler(c, c.handleDisconnectionLocked, handlers.Disconnected)
 	handlers.Refused = buildHandler(c, c.handleRefusalLocked, handlers.Refused)
 	if c.client, err = client.New(config); err != nil {
 		return nil, err
@@ -78,7 +83,11 @@ func forwardToPeer[Event any](c *Connection, handle func(*Peer, Event), next fun
 }
 
 func (c *Connection) handleWelcomeLocked(welcome client.Welcome) {
+	if c.connectedAt.IsZero() {
+		c.connectedAt = time.Now()
+	}
 	if c.welcome = &welcome; c.peer != nil {
+		c.configureTransportsLocked()
 		if c.peer.handleWelcome(welcome); c.isRenewingLogin {
 			c.peer.rejoinSwarm()
 		}
@@ -141,6 +150,7 @@ func (c *Connection) attachPeer(p *Peer) error {
 	// A shared Connection has asked for its token before, even if no gateway has answered yet.
 	c.peer, c.usage, c.mayRenewLogin = p, p.usage, !p.ownsConnection
 	if c.welcome != nil {
+		c.configureTransportsLocked()
 		p.handleWelcome(*c.welcome)
 	}
 	if c.ticket != nil {

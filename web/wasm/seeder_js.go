@@ -113,7 +113,7 @@ func startSeedPeer(ctx context.Context, options js.Value, slot int, title string
 		return nil, err
 	}
 	swarm := options.Get("swarm")
-	config.Client, config.Store, config.Transports = new(buildClientConfig(swarm, wallet)), newChunkStore(), []peer.Transport{&renewingTransport{swarm: swarm}}
+	config.Client, config.Store, config.Transports = new(buildClientConfig(swarm, wallet)), newChunkStore(), []peer.Transport{newPageTransport(swarm)}
 	return peer.New(config)
 }
 

@@ -67,7 +67,7 @@ func (s *session) startPeer(connection *peer.Connection, options js.Value) (*pee
 	_, isOwnStore := config.Store.(chunkStore)
 	s.hasOverlay = !isOwnStore
 	if connection != nil {
-		transport := &renewingTransport{swarm: options.Get("swarm")}
+		transport := newPageTransport(options.Get("swarm"))
 		config.Transports = []peer.Transport{transport}
 		time.AfterFunc(validationDelay, transport.validate)
 	}

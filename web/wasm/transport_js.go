@@ -21,6 +21,8 @@ type renewingTransport struct {
 	servers []webrtc.ICEServer
 }
 
+func newPageTransport(swarm js.Value) *renewingTransport { return &renewingTransport{swarm: swarm} }
+
 func (*renewingTransport) Kind() peer.TransportKind { return peer.TransportWebRTC }
 
 func (t *renewingTransport) Offer(ctx context.Context) ([]byte, func([]byte) (peer.Conn, error), error) {
