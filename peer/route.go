@@ -55,9 +55,9 @@ func (e *filterEvidence) refine(reported protocol.Reachability, now time.Time) p
 	return reported
 }
 
-// ReadReachability returns what a Peer with the given transports announces before it has tried any pair. A NAT
+// readReachability returns what a Peer with the given transports announces before it has tried any pair. A NAT
 // that blocks one transport may pass another, so the result is the zero value unless there is exactly one.
-func ReadReachability(transports []Transport) protocol.Reachability {
+func readReachability(transports []Transport) protocol.Reachability {
 	if len(transports) == 1 {
 		if reporter, isReporter := transports[0].(ReachabilityReporter); isReporter {
 			return reporter.Reachability()
@@ -66,8 +66,15 @@ func ReadReachability(transports []Transport) protocol.Reachability {
 	return protocol.Reachability{}
 }
 
+// Reachability returns what the Peer knows of its NAT and its address families.
+func (p *Peer) Reachability() protocol.Reachability {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.getReachabilityLocked(time.Now())
+}
+
 func (e *environment) getReachabilityLocked(now time.Time) protocol.Reachability {
-	return e.filterEvidence.refine(ReadReachability(e.transports), now)
+	return e.filterEvidence.refine(readReachability(e.transports), now)
 }
 
 // recordConnection takes err, the result of an offer that was answered, as evidence of the Peer's own NAT.
@@ -75,7 +82,7 @@ func (r *pair) recordConnection(err error) {
 	p := r.peer
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	reported := ReadReachability(p.transports)
+	reported := readReachability(p.transports)
 	// ICE needs longer to fail, so an earlier error has another cause, such as a seek.
 	isWithdrawn := err != nil && time.Since(r.stateSince) < minConnectingTime
 	if protocol.TestsFilter(r.reachability, reported) && r.proximity != protocol.ProximityAddress && !isWithdrawn {

@@ -15,6 +15,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/admin/depositcsv"
 	"github.com/novellastream/chunkpay/internal/admin/reconcile"
+	"github.com/novellastream/chunkpay/internal/base/spreadsheet"
 )
 
 func init() { registerCommand(newReconcileCommand) }
@@ -116,7 +117,7 @@ func addSubjectFile(reconciler *reconcile.Reconciler, path string) error {
 		return err
 	}
 	defer input.Close()
-	text, err := io.ReadAll(depositcsv.DecodeText(input))
+	text, err := io.ReadAll(spreadsheet.DecodeText(input))
 	for line := range strings.Lines(string(text)) {
 		reconciler.AddSubject(strings.TrimRight(line, "\r\n"))
 	}

@@ -33,6 +33,10 @@ type GatewaySettings struct {
 	// ForwardingProxies are trusted proxies too, and put the viewer's address on every connection. Any
 	// other proxy may pass a viewer's own PROXY header or X-Forwarded-For through, so its addresses are ignored.
 	ForwardingProxies []netip.Prefix `toml:"forwarding_proxies,omitempty"`
+	// NetworkList and NetworkDatabases map a viewer's address to its network and region; see package
+	// locality. A relative path is in the cluster directory.
+	NetworkList      string   `toml:"network_list,omitempty"`
+	NetworkDatabases []string `toml:"network_databases,omitempty"`
 	// LedgerRequests limits an account's ledger requests, over WebSocket and HTTP together.
 	LedgerRequests Rate `toml:"ledger_requests"`
 	// SwarmMessages limits an account's logins and its tracker and signalling messages.

@@ -62,6 +62,7 @@ type Server struct {
 	control     controlClient
 	logins      *loginVerifier
 	clock       *clusterclock.Clock
+	localities  localityFollower
 	frozenLists *freezes.Table
 	// frozenPoller is nil if another process of the host fills frozenLists.
 	frozenPoller *freezes.Poller
@@ -85,7 +86,8 @@ func newServer(ctx context.Context, options Options) (*Server, error) {
 	network, networkErr := mtls.LoadNetwork(cluster, identity)
 	ticketSecret, ticketErr := cluster.LoadTicketKey()
 	logins, loginErr := loadLoginVerifier(ctx, cluster, clock)
-	if err := errors.Join(networkErr, ticketErr, loginErr); err != nil {
+	localityFiles, localityErr := OpenLocalityFiles(cluster)
+	if err := errors.Join(networkErr, ticketErr, loginErr, localityErr); err != nil {
 		return nil, err
 	}
 	peerTicketKey, err := hub.DerivePeerTicketKey(ticketSecret)
@@ -105,6 +107,8 @@ func newServer(ctx context.Context, options Options) (*Server, error) {
 		FrozenListTimeout: 3 * time.Second, // Long enough for an election.
 	})
 	s.hub.ApplyHostState(s.hostState.Read())
+	s.localities.files = localityFiles
+	s.hub.ApplyLocalities(localityFiles.BuildTable())
 	s.frozenLists = cmp.Or(options.FrozenLists, freezes.NewTable(cluster.ShardCount))
 	if !options.ReceivesFrozenLists {
 		s.frozenPoller = freezes.NewPoller(s.frozenLists)
@@ -136,6 +140,9 @@ func (s *Server) addGauges() {
 	s.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	s.hub.RegisterGauges(s.registry)
 	s.metrics.AddGauge("served_shards", "Shards with a responsive leader.", s.router.CountServedShards)
+	s.metrics.AddGauge("refused_network_files", "Lists and databases of networks whose previous content stays in use.", func() int {
+		return int(s.localities.refusedCount.Load())
+	})
 }
 
 func (s *Server) newAdminHandler() http.Handler {
@@ -180,6 +187,7 @@ func (s *Server) serve(ctx context.Context) error {
 	var followers sync.WaitGroup
 	followers.Go(func() { s.followClock(ctx) })
 	followers.Go(func() { s.followFreezes(ctx) })
+	followers.Go(func() { s.followLocalities(ctx) })
 	followers.Go(func() { s.followReadiness(ctx) })
 	followers.Go(func() { s.followHostState(ctx, s.control.network.Identity == config.PoolIdentity) })
 	s.runTimers(ctx)

@@ -129,9 +129,21 @@ func (s *Seeder) buildOffer(now time.Time) (offer rangeOffer, canOffer bool) {
 	offer.FindSeedRange = protocol.FindSeedRange{
 		SpareKbps:     uint32(min(spareRate/1000, math.MaxUint32)),
 		OnlineSeconds: uint16(onlineTime.Seconds()), MaxChunkCount: uint16(size / manifest.ChunkSize),
+		Reachability: s.findReachabilityLocked(),
 	}
 	offer.client = s.findConnectedClientLocked()
 	return offer, offer.client != nil || s.config.Client != nil
+}
+
+// findReachabilityLocked returns that of any running Peer, since they share the device, or else the zero value.
+func (s *Seeder) findReachabilityLocked() protocol.Reachability {
+	if s.player != nil {
+		return s.player.Reachability()
+	}
+	if len(s.holdings) > 0 {
+		return s.holdings[0].peer.Reachability()
+	}
+	return protocol.Reachability{}
 }
 
 func (s *Seeder) findConnectedClientLocked() *client.Client {

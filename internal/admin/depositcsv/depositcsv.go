@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/base/spreadsheet"
 )
 
 // Row is a deposit and the line on which it starts.
@@ -74,7 +75,7 @@ func (f *File) load(input io.Reader) (err error) {
 	if f.text, err = f.createScratchFile("text"); err != nil {
 		return err
 	}
-	if f.size, err = io.Copy(f.text, DecodeText(input)); err != nil {
+	if f.size, err = io.Copy(f.text, spreadsheet.DecodeText(input)); err != nil {
 		return err
 	}
 	references, err := newReferenceIndex(f.size, f.createScratchFile)

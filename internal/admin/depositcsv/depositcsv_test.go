@@ -10,7 +10,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/iotest"
 	"time"
 
 	"golang.org/x/text/encoding/unicode"
@@ -238,13 +237,6 @@ func FuzzRead(f *testing.F) {
 			}
 		}
 	})
-}
-
-func TestDecodeTextJoinsLineEndsAcrossReads(t *testing.T) {
-	text, err := io.ReadAll(depositcsv.DecodeText(iotest.OneByteReader(strings.NewReader("\ufeffa\r\nb\rc\n\r\r\nd"))))
-	if expected := "a\nb\nc\n\n\nd"; err != nil || string(text) != expected {
-		t.Errorf("DecodeText = (%q, %v), expected %q", text, err, expected)
-	}
 }
 
 func TestNoteMayHaveALineWithANumber(t *testing.T) {

@@ -8,6 +8,8 @@ import (
 	"io"
 	"slices"
 	"strings"
+
+	"github.com/novellastream/chunkpay/internal/base/spreadsheet"
 )
 
 const (
@@ -51,8 +53,8 @@ func openTable(text io.Reader, options Options) (*table, error) {
 	}
 	lines := strings.SplitAfterN(string(start), "\n", maxHeaderLine+1)
 	for index, line := range lines[:min(len(lines), maxHeaderLine)] {
-		for _, delimiter := range ",;\t" {
-			header := splitLine(line, delimiter)
+		for _, delimiter := range spreadsheet.Delimiters {
+			header := spreadsheet.SplitLine(line, delimiter)
 			if options.MayHaveInvoices {
 				options.HasInvoices = !slices.Contains(normalizeNames(header), columnNames[classColumn])
 			}
@@ -64,28 +66,13 @@ func openTable(text io.Reader, options Options) (*table, error) {
 	return nil, fmt.Errorf("none of the first %d lines is a header with the columns %s", maxHeaderLine, strings.Join(options.listRequiredNames(), ", "))
 }
 
-func newCSVReader(input io.Reader, delimiter rune) *csv.Reader {
-	reader := csv.NewReader(input)
-	reader.Comma, reader.FieldsPerRecord, reader.ReuseRecord = delimiter, -1, true
-	reader.TrimLeadingSpace = delimiter != '\t'
-	return reader
-}
-
-// splitLine returns the fields of a line that may be free text, such as a title.
-func splitLine(line string, delimiter rune) []string {
-	reader := newCSVReader(strings.NewReader(line), delimiter)
-	reader.LazyQuotes = true
-	fields, _ := reader.Read() // With LazyQuotes, only an empty line fails.
-	return fields
-}
-
 // startTable reads input through the header, which follows titleLines.
 func startTable(input *bufio.Reader, titleLines []string, delimiter rune, options Options) (*table, error) {
 	if _, err := input.Discard(len(strings.Join(titleLines, ""))); err != nil {
 		return nil, err
 	}
 	t := &table{limit: &rowLimiter{input: input}, skippedLineCount: len(titleLines)}
-	t.reader = newCSVReader(t.limit, delimiter)
+	t.reader = spreadsheet.NewReader(t.limit, delimiter)
 	header, headerLine, err := t.readFields()
 	if err != nil {
 		return nil, err
@@ -93,7 +80,7 @@ func startTable(input *bufio.Reader, titleLines []string, delimiter rune, option
 	if t.layout, err = parseHeader(header, delimiter, options); err != nil {
 		return nil, fmt.Errorf("line %d: %w", headerLine, err)
 	}
-	if index := slices.IndexFunc(titleLines, func(line string) bool { return t.hasDepositFields(splitLine(line, delimiter)) }); index >= 0 {
+	if index := slices.IndexFunc(titleLines, func(line string) bool { return t.hasDepositFields(spreadsheet.SplitLine(line, delimiter)) }); index >= 0 {
 		return nil, fmt.Errorf("line %d holds a deposit, but the header is below it, on line %d; move the header to the top", index+1, headerLine)
 	}
 	return t, nil

@@ -27,6 +27,10 @@ type acceptedConn struct {
 	listener *limitListener
 	// source is socketSource, unless a proxy has named the viewer. After a reset, RemoteAddr may be nil.
 	source, socketSource netip.Addr
+	// viewerAddress is the zero value behind a proxy that has not named the viewer, or may not.
+	viewerAddress netip.Addr
+	// isFromForwardingProxy is true if the other end is a proxy whose addresses are believed.
+	isFromForwardingProxy bool
 	// isFromProxy is true if the other end is a trusted proxy, and mayHaveProxyHeader
 	// until readProxyHeader has decided.
 	isFromProxy, mayHaveProxyHeader bool

@@ -7,6 +7,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/gateway/budget"
 	"github.com/novellastream/chunkpay/internal/gateway/hub"
+	"github.com/novellastream/chunkpay/internal/gateway/locality"
 	"github.com/novellastream/chunkpay/internal/gateway/tlsrecord"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
 )
@@ -42,6 +43,7 @@ func (d *goroutineDriver) attach(connection *tlsrecord.Conn, input []byte) {
 	c := &goroutineStream{hub: d.hub, connection: connection}
 	d.hub.Update(func() {
 		c.webSocket.Attach(d.hub, &d.scratch, c, findSocket(connection).isFromProxy)
+		c.webSocket.SetLocality(locality.NewLookup(findSocket(connection).viewerAddress))
 		c.webSocket.ReceiveBytes(input)
 		if !c.webSocket.IsClosed() {
 			d.goroutines.Go(c.readInput)

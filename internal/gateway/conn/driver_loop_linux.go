@@ -12,6 +12,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/sys/prefetch"
 	"github.com/novellastream/chunkpay/internal/base/sys/timerslack"
 	"github.com/novellastream/chunkpay/internal/gateway/hub"
+	"github.com/novellastream/chunkpay/internal/gateway/locality"
 	"github.com/novellastream/chunkpay/internal/gateway/tlsrecord"
 	"github.com/novellastream/chunkpay/internal/rpc/pacing"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
@@ -134,6 +135,7 @@ func (d *loopDriver) attach(connection *tlsrecord.Conn, input []byte) {
 		}
 		d.streams[s.fd] = s
 		s.webSocket.Attach(d.hub, &d.scratch, s, socket.isFromProxy)
+		s.webSocket.SetLocality(locality.NewLookup(socket.viewerAddress))
 		removeViewer := func() { s.webSocket.Disconnect(hub.CauseDisconnected) }
 		if !socket.setCloseHandler(func() { d.hub.Update(removeViewer) }) ||
 			!s.webSocket.IsClosed() && d.poller.watchSocket(operation, s.fd, streamEvents) != nil {

@@ -147,6 +147,11 @@ func (l *limitListener) admitConnection(connection net.Conn) {
 	c := newAcceptedConn(connection, l, source)
 	c.isFromProxy = containsAddress(l.trustedProxies, address)
 	c.mayHaveProxyHeader = c.isFromProxy
+	if c.isFromProxy {
+		c.isFromForwardingProxy = containsAddress(l.forwardingProxies, address)
+	} else {
+		c.viewerAddress = address.(*net.TCPAddr).AddrPort().Addr()
+	}
 	if !c.isFromProxy || l.isPrivateViewer(c) {
 		l.queueViewer(c)
 		return

@@ -62,6 +62,9 @@ func (c *acceptedConn) readProxyHeader(block bool) (viewer net.Addr) {
 	if _, err := io.ReadFull(c.Conn, buffer[:header.Size]); err != nil || !header.Viewer.IsValid() || c.listener.sources.passThroughProxies.contains(c.source) {
 		return nil
 	}
+	if c.isFromForwardingProxy {
+		c.viewerAddress = header.Viewer
+	}
 	return net.TCPAddrFromAddrPort(netip.AddrPortFrom(header.Viewer, 0))
 }
 

@@ -7,8 +7,10 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/gateway/hoststate"
+	"github.com/novellastream/chunkpay/internal/gateway/locality"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // accessPolicy decides which accounts may use peers.
@@ -21,12 +23,18 @@ type accessPolicy struct {
 	hostState       hoststate.State
 	// rolloutPercent is that of metadata, or lower under an order in hostState.
 	rolloutPercent uint8
+	localities     *locality.Table
 }
 
 // arePeersEnabled reports whether the rollout includes id, and id is not frozen. Other
 // accounts are in no swarm and get no ticket, but can still redeem.
 func (a *accessPolicy) arePeersEnabled(id payword.AccountID) bool {
 	return !a.isFrozen(id) && wire.IsInRollout(id, a.rolloutPercent)
+}
+
+// canUsePeers is arePeersEnabled with the policy of the viewer's network.
+func (a *accessPolicy) canUsePeers(v *viewer) bool {
+	return v.locality.Policy != protocol.PolicyOff && a.arePeersEnabled(v.account.ID)
 }
 
 func (a *accessPolicy) isFrozen(id payword.AccountID) bool {
@@ -95,19 +103,38 @@ func (a *accessPolicy) updateRollout() bool {
 // if parametersChanged.
 func (a *accessPolicy) updateWelcomes(parametersChanged bool) {
 	for _, v := range a.hub.viewers.slots {
-		if v == nil || v.account == nil {
-			continue
+		if v != nil && v.account != nil {
+			a.updateWelcome(v, parametersChanged)
 		}
-		enabled := a.arePeersEnabled(v.account.ID)
-		if !enabled {
-			a.hub.swarms.leaveSwarm(v)
-		}
-		if parametersChanged || enabled != v.peersEnabled {
-			v.peersEnabled = enabled
-			a.hub.logins.sendWelcome(v, 0)
-			// Writing at once keeps a buffer from being held for every viewer.
-			a.hub.outbox.writeOutput(v)
-		}
+	}
+}
+
+func (a *accessPolicy) updateWelcome(v *viewer, parametersChanged bool) {
+	enabled := a.canUsePeers(v)
+	if !enabled {
+		a.hub.swarms.leaveSwarm(v)
+	}
+	if parametersChanged || enabled != v.peersEnabled {
+		v.peersEnabled = enabled
+		a.hub.logins.sendWelcome(v, 0)
+		// Writing at once keeps a buffer from being held for every viewer.
+		a.hub.outbox.writeOutput(v)
+	}
+}
+
+// ApplyLocalities installs a new table. The sweep applies it to the connected viewers. It takes the mutex.
+func (h *Hub) ApplyLocalities(table *locality.Table) {
+	h.Lock()
+	defer h.Unlock()
+	h.access.localities = table
+}
+
+// updateLocality applies the latest table to v, which has logged in.
+func (a *accessPolicy) updateLocality(v *viewer) {
+	if v.locality.Update(a.localities) {
+		a.updateWelcome(v, false)
+		v.membership.Changed = true
+		a.hub.swarms.syncMember(v)
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/gateway/budget"
+	"github.com/novellastream/chunkpay/internal/gateway/locality"
 	"github.com/novellastream/chunkpay/internal/gateway/telemetry"
 	"github.com/novellastream/chunkpay/internal/gateway/trackerclient"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
@@ -101,7 +102,7 @@ func New(options Options) *Hub {
 		options.ReadClock = time.Now
 	}
 	h := &Hub{Options: options, startTime: time.Now(), Accounts: budget.NewTable(options.Settings), viewers: viewerTable{route: drawRoute()}, trackers: trackerclient.New()}
-	h.access = accessPolicy{hub: h, frozenLists: make(map[uint16][]payword.AccountID)}
+	h.access = accessPolicy{hub: h, localities: new(locality.Table), frozenLists: make(map[uint16][]payword.AccountID)}
 	h.joins = joinTable{hub: h, byRequestID: make(map[uint32]*join)}
 	h.releases = releaser{hub: h, releasedOpens: make(map[requestKey][]protocol.PeerID)}
 	h.outbox.hub, h.logins.hub, h.swarms.hub, h.searches.hub, h.backpressure.hub = h, h, h, h, h

@@ -104,7 +104,8 @@ func (a *authenticator) attachAccount(v *viewer, id payword.AccountID) *protocol
 	a.hub.Accounts.AddConnection(entry)
 	v.link.ReleaseLease()
 	v.account, v.heardAt = entry, a.hub.now
-	v.peersEnabled = a.hub.access.arePeersEnabled(id)
+	v.locality.Update(a.hub.access.localities)
+	v.peersEnabled = a.hub.access.canUsePeers(v)
 	return nil
 }
 

@@ -116,6 +116,9 @@ func (r *signalRelay) admitSignal(receiver *viewer, relay *wire.Relay) bool {
 	}
 	switch signal, announce := &relay.Signal, &receiver.membership.Announce; signal.Kind {
 	case protocol.SignalOffer:
+		if !receiver.locality.Policy.AllowsUpload() {
+			return false
+		}
 		if announce.Title != string(relay.Title) || announce.Premium && !relay.Premium || !receiver.signals.admitSignal(signal, r.hub.now) {
 			return false
 		}

@@ -1,6 +1,7 @@
 package hub
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
@@ -23,7 +24,9 @@ func (r *swarmRegistrar) handleAnnounce(v *viewer, message protocol.RawMessage) 
 	announce := protocol.Announce{Title: m.Announce.Title}
 	decoder := codec.NewDecoder(message.Body())
 	announce.Transcode(&decoder)
-	refusal := protocol.ClassifyDecodeError(protocol.TypeAnnounce, decoder.Finish())
+	extension := codec.NewDecoder(message.Extension())
+	announce.TranscodeExtension(&extension)
+	refusal := protocol.ClassifyDecodeError(protocol.TypeAnnounce, cmp.Or(decoder.Finish(), extension.Err()))
 	if refusal == nil && announce.Title != m.Announce.Title {
 		refusal = protocol.ValidateTitle(announce.Title)
 	}
@@ -121,7 +124,7 @@ func (r *swarmRegistrar) handleReport(v *viewer, message protocol.RawMessage) *p
 // syncMember brings the tracker of v's title up to date.
 func (r *swarmRegistrar) syncMember(v *viewer) {
 	if m := &v.membership; r.hub.trackers.AssignTracker(m, v.peer) {
-		m.Unlisted = r.mustUnlist(v)
+		m.Unlisted, m.Locality = r.mustUnlist(v), v.locality.Locality
 		r.hub.trackers.SendMembership(m, v.peer, v.account.ID, r.hub.now)
 	}
 }
@@ -134,7 +137,8 @@ func (r *swarmRegistrar) leaveSwarm(v *viewer) {
 
 // mustUnlist reports whether an introduction to v would be wasted.
 func (r *swarmRegistrar) mustUnlist(v *viewer) bool {
-	return r.hub.hasLoginExpired(v) || r.hub.now-v.lastReceivedAt >= protocol.IdleTimeout || v.offeredAt != 0 && r.hub.now-v.offeredAt >= offerTimeout
+	return !v.locality.Policy.AllowsUpload() || r.hub.hasLoginExpired(v) ||
+		r.hub.now-v.lastReceivedAt >= protocol.IdleTimeout || v.offeredAt != 0 && r.hub.now-v.offeredAt >= offerTimeout
 }
 
 // GetDeliveries returns the sums of the viewers' reports. It needs no mutex.

@@ -71,6 +71,7 @@ func (s *sweeper) checkViewer(v *viewer) {
 		return
 	}
 
+	s.hub.access.updateLocality(v)
 	expired := s.hub.hasLoginExpired(v)
 	if m := &v.membership; m.Unlisted != s.hub.swarms.mustUnlist(v) {
 		m.Changed = true

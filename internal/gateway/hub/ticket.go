@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"slices"
 
+	"github.com/novellastream/chunkpay/internal/gateway/locality"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -26,6 +27,8 @@ type ticketIssuer struct {
 	// deferredRequests wait for accessPolicy.awaitsFrozenList to become false.
 	deferredRequests []ticketRequest
 	generators       generatorCache
+	// labeler is nil until the first ticket.
+	labeler *locality.Labeler
 }
 
 // ticketRequest has an empty Title if it is a protocol.IssueTicket.
@@ -84,11 +87,21 @@ func (t *ticketIssuer) issueTicket(request ticketRequest) *protocol.Error {
 		}
 		ticket.ExpiresAt = min(ticket.ExpiresAt, v.entitlementExpiresAt)
 	}
+	if v.acceptsExtensions {
+		t.getLabeler().LabelTicket(&ticket, v.locality.Locality, t.hub.wallTime.Unix())
+	}
 	unsigned := unsignedTicket{v, request.id, ticket, request.Title != ""}
 	if v.awaitsTicket, t.unsignedTickets = true, append(t.unsignedTickets, unsigned); len(t.unsignedTickets) == protocol.MaxTicketsPerSignature {
 		t.flushTickets()
 	}
 	return nil
+}
+
+func (t *ticketIssuer) getLabeler() *locality.Labeler {
+	if t.labeler == nil {
+		t.labeler = locality.NewLabeler(t.hub.PeerTicketKey.Seed())
+	}
+	return t.labeler
 }
 
 // unsignedTicket is a ticket that waits to be signed in a batch. The batch is signed before any other

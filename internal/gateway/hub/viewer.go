@@ -9,6 +9,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
 	"github.com/novellastream/chunkpay/internal/gateway/budget"
+	"github.com/novellastream/chunkpay/internal/gateway/locality"
 	"github.com/novellastream/chunkpay/internal/gateway/trackerclient"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/protocol"
@@ -86,6 +87,8 @@ type viewer struct {
 	// acceptsExtensions is set by protocol.AcceptExtensions.
 	acceptsExtensions bool
 
+	// locality is current from the login on, to within one cycle of the sweep.
+	locality      locality.Lookup
 	membership    trackerclient.Membership
 	signals       signalLog
 	deferredInput []byte

@@ -13,6 +13,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/sys/prefetch"
 	"github.com/novellastream/chunkpay/internal/gateway/budget"
+	"github.com/novellastream/chunkpay/internal/gateway/locality"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -67,6 +68,9 @@ func (w *WebSocket) Attach(h *Hub, scratch *WebSocketScratch, connection Stream,
 	h.addViewer(&w.viewer, w)
 	w.viewer.behindProxy = isBehindProxy
 }
+
+// SetLocality gives the viewer's address. It must precede the first input.
+func (w *WebSocket) SetLocality(lookup locality.Lookup) { w.viewer.locality = lookup }
 
 // ChargeInput charges the viewer for work of the stream, and reports whether w is still open.
 func (w *WebSocket) ChargeInput(cost int) bool { return w.hub.chargeInput(&w.viewer, cost) }

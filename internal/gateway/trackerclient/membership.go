@@ -21,6 +21,7 @@ type Membership struct {
 	Changed bool
 	// Unlisted is true if tracker was told not to introduce the viewer.
 	Unlisted bool
+	Locality protocol.Locality
 	// Announce has an empty title outside a swarm.
 	Announce protocol.Announce
 }
@@ -44,13 +45,20 @@ func (c *Client) AssignTracker(m *Membership, peer protocol.PeerID) bool {
 // SendMembership sends m to its tracker. now is on the clock of m.AnnouncedAt.
 func (c *Client) SendMembership(m *Membership, peer protocol.PeerID, account payword.AccountID, now time.Duration) {
 	state := wire.Member{Account: account, Announce: m.Announce, AgeMillis: uint32((now - m.AnnouncedAt).Milliseconds()), OriginKiB: m.OriginKiB}
-	if m.Changed, m.OriginKiB = false, 0; m.Unlisted {
-		state.Announce.SpareKbps = 0
+	state.Locality = m.Locality
+	m.Changed, m.OriginKiB = false, 0
+	// A tracker of release 0.5.0 would introduce the uploader to other networks, whose offers it declines.
+	if m.Unlisted || m.Locality.Policy == protocol.PolicyRequire && !m.Tracker.AcceptsExtensions() {
+		state.Announce.SpareKbps, state.Announce.ReclaimableKbps = 0, 0
 	}
 	item := wire.BeginItem(c.scratch[:0], peer)
 	encoder := codec.NewEncoder(protocol.BeginMessage(item, wire.TypeMember, 0))
 	state.Transcode(&encoder)
-	c.scratch = protocol.FinishMessage(encoder.Buffer(), len(item))
+	extensionStart := len(encoder.Buffer())
+	if m.Tracker.AcceptsExtensions() {
+		state.TranscodeExtension(&encoder)
+	}
+	c.scratch = protocol.FinishExtendedMessage(encoder.Buffer(), len(item), extensionStart)
 	m.Tracker.Send(c.scratch, false)
 }
 

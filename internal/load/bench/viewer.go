@@ -179,8 +179,13 @@ func (v *viewer) announce(now time.Time) {
 		HeldAhead:       3 * workload.ChunksPerSecond,
 		SpareKbps:       v.spareKbps,
 		Transports:      transportBits,
+		Reachability:    usualReachability,
 	})
 }
+
+// usualReachability gives announcements and candidates the size that those of browsers have. The
+// workload, and no NAT, decides which pairs connect.
+var usualReachability = protocol.Reachability{NAT: protocol.NATEndpointIndependent, HasIPv4: true}
 
 // Seek ends all pairs, as in the shipped peer, so their first replacements go through the gateway.
 func (v *viewer) Seek(position uint32) {

@@ -13,12 +13,12 @@ import (
 // corruptingTransport makes a peer a corrupt_chunk cheater: it inverts one byte
 // of every chunk that the peer uploads.
 type corruptingTransport struct {
-	peer.Transport
+	peer.ReachabilityReporter
 	recorder *measure.Recorder
 }
 
 func (t corruptingTransport) Answer(ctx context.Context, offer []byte) ([]byte, func() (peer.Conn, error), error) {
-	answer, accept, err := t.Transport.Answer(ctx, offer)
+	answer, accept, err := t.ReachabilityReporter.Answer(ctx, offer)
 	return answer, func() (peer.Conn, error) {
 		conn, err := accept()
 		return corruptingConn{conn, t.recorder}, err

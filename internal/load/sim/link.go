@@ -8,12 +8,13 @@ import (
 	"github.com/novellastream/chunkpay/internal/load/network/internet"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/peer"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // link is one device's access to other viewers and to the origin, which share its downlink. It is
 // an internet.Host in a workload with a network, and otherwise an idealLink.
 type link interface {
-	peer.Transport
+	peer.ReachabilityReporter
 	// WaitForRequest returns when the origin begins to answer a request that is sent now.
 	WaitForRequest(ctx context.Context) error
 	// WaitForResponse returns when size bytes, which the origin began to send at start, have arrived.
@@ -22,13 +23,16 @@ type link interface {
 
 func (d *driver) newLink(profile internet.Profile) link {
 	if d.internet != nil {
-		return d.internet.NewHost(profile)
+		return &internet.DiscoveringHost{Host: d.internet.NewHost(profile)}
 	}
 	return &idealLink{
 		Transport: d.loopback.transport, pairs: d.options.Pairs, viewerIndex: profile.ViewerIndex,
 		downlink: downlink{bitsPerSecond: profile.DownloadMbps * 1e6},
 	}
 }
+
+// Reachability implements peer.ReachabilityReporter. No NAT explains which ideal links connect.
+func (*idealLink) Reachability() protocol.Reachability { return protocol.Reachability{} }
 
 // shapedSource is the origin of one title behind a device's link.
 type shapedSource struct {
@@ -71,12 +75,12 @@ func (s shapedSource) waitForRange(ctx context.Context, size int) error {
 
 // countingTransport counts the offers that are answered, and those of them that connect.
 type countingTransport struct {
-	peer.Transport
+	peer.ReachabilityReporter
 	recorder *measure.Recorder
 }
 
 func (t countingTransport) Offer(ctx context.Context) ([]byte, func([]byte) (peer.Conn, error), error) {
-	offer, connect, err := t.Transport.Offer(ctx)
+	offer, connect, err := t.ReachabilityReporter.Offer(ctx)
 	return offer, func(answer []byte) (peer.Conn, error) {
 		answeredAt := time.Now()
 		t.recorder.AddCountAt(answeredAt, measure.OffersAnswered, 1)

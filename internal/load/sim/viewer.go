@@ -76,7 +76,7 @@ func (d *driver) newViewer(session *harness.Session, previous *viewer) (*viewer,
 	}
 	clientConfig := session.Client
 	d.observeFirstChains(session, &clientConfig.Observer)
-	var transport peer.Transport = countingTransport{v.link, d.environment.Recorder}
+	var transport peer.ReachabilityReporter = countingTransport{v.link, d.environment.Recorder}
 	config := peer.Config{
 		Title: title, Swarm: session.Swarm, Client: &clientConfig, Policy: d.options.Policy,
 		Uplink: &v.uplink, Observer: d.buildObserver(session), Logger: d.environment.Logger,

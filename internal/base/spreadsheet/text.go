@@ -1,4 +1,5 @@
-package depositcsv
+// Package spreadsheet reads CSV text as spreadsheets save it.
+package spreadsheet
 
 import (
 	"io"
