@@ -14,13 +14,15 @@ const (
 	noiseTimeConstant = 2 * time.Second
 	// noiseFactor allows for a round trip's several waits for a CPU.
 	noiseFactor = 3
+	// noiseTimeFactor is the ratio of the time without a clear sample to the noise that can cause it.
+	noiseTimeFactor = 7
 	// maxNoise limits the scheduling delay that a pause suggests, so that the rate still yields to a full
 	// buffer, whose delay cannot rise.
 	maxNoise = 40 * time.Millisecond
 	// timerResolution is the lateness that a browser's timer has on an idle device.
 	timerResolution = 4 * time.Millisecond
 	// steadyNoiseFactor allows for the waits of a probe and of its echo on a host that is always late.
-	steadyNoiseFactor = 2
+	steadyNoiseFactor = 1
 )
 
 // delayFilter separates queueing delay from the scheduling delay of either host. A queue delays
@@ -29,6 +31,8 @@ type delayFilter struct {
 	delays [filterLength]time.Duration
 	// shiftedAt is when the last element of delays was added.
 	shiftedAt time.Time
+	// clearAt is the time of the last sample within targetDelay.
+	clearAt time.Time
 	// largestDrop follows the decreases of the filtered delay, and timerLateness this host's pacing timer.
 	largestDrop, timerLateness decayingPeak
 	// lateTimers holds the latest expiries of that timer that were late, oldest first.
@@ -59,8 +63,12 @@ func (f *delayFilter) findSteadyLateness(now time.Time) time.Duration {
 // addSample returns the filtered delay.
 func (f *delayFilter) addSample(delay time.Duration, now time.Time) time.Duration {
 	previous, last := slices.Min(f.delays[:]), &f.delays[filterLength-1]
+	if delay <= targetDelay {
+		f.clearAt = now
+	}
 	// Echoes that arrive together have waited for the end of one pause, so they are one sample.
 	if now.Sub(f.shiftedAt) < probeInterval/2 {
+		f.largestDrop.record(*last-delay, now)
 		*last = min(*last, delay)
 	} else {
 		copy(f.delays[:], f.delays[1:])
@@ -71,9 +79,12 @@ func (f *delayFilter) addSample(delay time.Duration, now time.Time) time.Duratio
 	return filtered
 }
 
-// estimateNoise returns the part of the filtered delay that scheduling may have caused.
-func (f *delayFilter) estimateNoise(now time.Time) time.Duration {
-	return max(noiseFactor*max(f.largestDrop.getValue(now), f.timerLateness.getValue(now)), steadyNoiseFactor*f.findSteadyLateness(now))
+// mayBeSchedulingDelay reports whether waits for a CPU can explain the filtered delay. Unless this host is always
+// late, some probes do not wait, so the explanation holds only for a while after one of them.
+func (f *delayFilter) mayBeSchedulingDelay(delay time.Duration, now time.Time) bool {
+	noise := noiseFactor * max(f.largestDrop.getValue(now), f.timerLateness.getValue(now))
+	isRecentlyClear := now.Sub(f.clearAt) < filterLength*probeInterval+noiseTimeFactor*noise
+	return isRecentlyClear && delay <= targetDelay+noise || delay <= targetDelay+steadyNoiseFactor*f.findSteadyLateness(now)
 }
 
 // decayingPeak is a maximum that decays with noiseTimeConstant.

@@ -25,7 +25,8 @@ import (
 var everyMessage = []protocol.Message{
 	new(peerwire.Interest), new(peerwire.Request), new(peerwire.Commitment), new(peerwire.Token), new(peerwire.Settled), new(peerwire.Have),
 	new(peerwire.Piece), new(peerwire.NotHeld), new(peerwire.Busy), new(peerwire.Handle), new(peerwire.Goodbye), new(peerwire.Status),
-	new(peerwire.FindNeighbours), new(peerwire.Neighbours), new(peerwire.SealedOffer), new(peerwire.SealedAnswer), new(peerwire.Echo),
+	new(peerwire.FindNeighbours), new(peerwire.Neighbours), new(peerwire.SealedOffer), new(peerwire.SealedAnswer),
+	new(peerwire.Probe), new(peerwire.Echo),
 	new(peerwire.ReleaseSlot),
 }
 

@@ -24,6 +24,8 @@ const (
 	// An uploader is stalled if it completes no chunk within stallMargin after Policy.MaxQueueDelay,
 	// while it holds a request or refuses at least minStallRefusalCount.
 	stallMargin, minStallRefusalCount = 2 * time.Second, 4
+	// maxContendedTime limits source.contendedTime.
+	maxContendedTime = 8 * time.Second
 )
 
 var errUnanswered = errors.New("request is unanswered")
@@ -60,6 +62,14 @@ func findIntroducer(plan *pairing.Pair) payword.AccountID {
 	return relay.introducer
 }
 
+// recordContentionLocked runs at each tick. The Peer's own loads from the origin fill the queue of its downlink, so
+// an uploader then loses packets and yields. That time does not count against it.
+func (s *source) recordContentionLocked() {
+	if len(s.peer.origin.fetches) > 0 && (len(s.requests) > 0 || s.refusalRun.count > 0) {
+		s.contendedTime = min(s.contendedTime+tickInterval, maxContendedTime)
+	}
+}
+
 // checkRequestsLocked ends the pair if a request is unanswered. An unproven uploader's
 // timeout runs from the request, which leaves time to buy the chunk from another.
 func (s *source) checkRequestsLocked(now time.Time) {
@@ -68,7 +78,7 @@ func (s *source) checkRequestsLocked(now time.Time) {
 		if !s.isProven() && !s.isReceiving {
 			start, timeout = outstanding.sentAt, s.peer.policy.MaxQueueDelay+firstPieceMargin
 		}
-		if min(now.Sub(start), now.Sub(s.pieceAt)) > timeout {
+		if min(now.Sub(start), now.Sub(s.pieceAt)) > timeout+s.contendedTime {
 			s.cancel(fmt.Errorf("%w: chunk %d, after %v", errUnanswered, outstanding.chunk.ID.Index, now.Sub(outstanding.sentAt)))
 		}
 	}
@@ -94,7 +104,7 @@ func (s *source) endIfStalledLocked(bufferLow bool, now time.Time) (isEnded bool
 	if !s.statusAt.IsZero() && s.status.SpareKbps < usefulSpareKbps {
 		result, s.refusalRun = protocol.PairUnused, refusalRun{}
 	}
-	threshold := now.Add(-s.peer.policy.MaxQueueDelay - stallMargin)
+	threshold := now.Add(-s.peer.policy.MaxQueueDelay - stallMargin - s.contendedTime)
 	holdsRequest := len(s.requests) > 0 && s.requests[0].sentAt.Before(threshold) && s.deliveredAt.Before(threshold)
 	refusesRequests := s.refusalRun.count >= minStallRefusalCount && s.refusalRun.startedAt.Before(threshold)
 	// An honest uploader stalls too while its uplink or CPU is busy. If it has served and is the only one, ending its
@@ -112,7 +122,7 @@ func (s *source) endIfStalledLocked(bufferLow bool, now time.Time) (isEnded bool
 
 // recordDeliveryLocked counts a verified and paid chunk.
 func (s *source) recordDeliveryLocked() {
-	s.refusalRun = refusalRun{}
+	s.refusalRun, s.contendedTime = refusalRun{}, 0
 	if s.tradedCount++; s.tradedCount == protocol.ProofChunkCount {
 		s.peer.downloader.planner.MarkDelivered(s.plan)
 		s.reportOutcomeLocked(protocol.PairServed)

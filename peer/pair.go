@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -23,7 +24,7 @@ const (
 	// maxOutboxSize limits the unsent messages to a peer that does not read.
 	maxOutboxSize = 64 << 10
 	// A pair reads controlMessageRate messages a second that transfer no chunk, after a burst
-	// of controlMessageBurst. An honest peer sends about 30, nearly all of them probes or echoes.
+	// of controlMessageBurst. An honest peer sends up to 50, nearly all of them probes or echoes.
 	controlMessageRate, controlMessageBurst = 200, 400
 )
 
@@ -60,6 +61,7 @@ type pair struct {
 	pieceAt time.Time
 	// outbox holds the encoded messages that the writer has not taken.
 	outbox []byte
+	probes probeState
 	neighbour
 }
 
@@ -68,6 +70,7 @@ func (p *Peer) newPair(account payword.AccountID, track uint16, now time.Time) p
 	return pair{
 		peer: p, account: account, track: track, ctx: ctx, cancel: cancel, wakeWriter: make(chan struct{}, 1), stateSince: now,
 		controlLimiter: rate.NewLimiter(controlMessageRate, controlMessageBurst),
+		probes:         probeState{clockOrigin: now},
 		neighbour:      neighbour{limiter: rate.NewLimiter(neighbourRequestRate, neighbourRequestBurst)},
 	}
 }
@@ -152,23 +155,26 @@ func (r *pair) checkTimeoutLocked(now time.Time) {
 // error. It returns the first cause.
 func (r *pair) runConnection(conn Conn, greetLocked func(now time.Time), readLoop, writeLoop func(Conn) error) error {
 	context.AfterFunc(r.ctx, func() { _ = conn.Close() })
+	datagrams, _ := conn.(DatagramConn)
 	r.peer.mutex.Lock()
+	r.probes.datagrams = datagrams
 	if r.state == pairConnecting {
 		greetLocked(time.Now())
 	}
 	r.peer.mutex.Unlock()
 
-	readerDone := make(chan struct{})
-	go func() {
-		defer close(readerDone)
-		if err := readLoop(conn); err != nil {
+	cancelOnError := func(err error) {
+		if err != nil {
 			r.cancel(err)
 		}
-	}()
-	if err := writeLoop(conn); err != nil {
-		r.cancel(err)
 	}
-	<-readerDone
+	var readers sync.WaitGroup
+	readers.Go(func() { cancelOnError(readLoop(conn)) })
+	if datagrams != nil {
+		readers.Go(func() { cancelOnError(r.readDatagrams(datagrams)) })
+	}
+	cancelOnError(writeLoop(conn))
+	readers.Wait()
 	return context.Cause(r.ctx)
 }
 

@@ -14,14 +14,25 @@ const (
 	// A cut keeps between minCutFactor and maxCutFactor of the rate, less with more delay.
 	minCutFactor, maxCutFactor = 0.5, 0.87
 	halvingDelay               = 200 * time.Millisecond
-	// The rate grows by slowGrowth per second for slowGrowthPeriod after a cut, which
-	// is long enough to reach an unchanged capacity again. The growth then doubles each
-	// second up to fastGrowth, which doubles the rate each second and also applies
-	// before the first cut.
+	// After a queue, the rate returns to safeFraction of the proven rate, and doubles twice a second on the way.
+	safeFraction, recoveryGrowth = 0.9, 2 * math.Ln2
+	// Above that, its growth per second starts at slowGrowth and doubles each second, up to
+	// fastGrowth, which doubles the rate each second and also applies before the first queue.
 	slowGrowth, fastGrowth = 0.025, math.Ln2
-	slowGrowthPeriod       = 10 * time.Second
-	// detectionDelay is about the time from exceeding the capacity to a cut.
-	detectionDelay = 400 * time.Millisecond
+	// The growth starts again after each queue that it has caused, at first firstGrowthTime into that schedule.
+	// Each further such queue delays it by growthTimeStep, down to minGrowthTime, until the proven rate rises by gainFactor.
+	firstGrowthTime, growthTimeStep, minGrowthTime = 2 * time.Second, 4 * time.Second, -6 * time.Second
+	gainFactor                                     = 1.15
+	// A recovery has succeeded once the link has carried recoveredFraction of the proven rate again.
+	// If a queue precedes that, only failedRecoveryFactor of the proven rate remains.
+	recoveredFraction, failedRecoveryFactor = 0.75, 0.7
+	// A queue that the growth has caused drains within maxOwnQueueTime and two round trips.
+	// A shorter interruption of a queue than minClearTime does not end it.
+	maxOwnQueueTime, minClearTime = 700 * time.Millisecond, 280 * time.Millisecond
+	// Each queue that follows growth leaves provenRateDecay of the proven rate, so that too high a value does not last.
+	provenRateDecay = 0.96
+	// A cut drains a queue by at most maxDrainSlope of the time that passes.
+	maxDrainSlope = 0.6
 	// At a rate far below retryRate, every request would miss its deadline, so no chunk is
 	// sent and no sample raises the rate. An idle link therefore returns to retryRate, after
 	// minRetryDelay. That delay doubles, at most maxRetryDoublings times, until the link
@@ -31,40 +42,54 @@ const (
 	maxRetryDoublings = 6
 )
 
-// rateController finds the rate that a link has to spare from its queueing delay.
-// It keeps the queue empty most of the time, so it yields to any other flow, and the
-// lowest round trip of a pair stays a true baseline. journal/decisions/upload-rate.md has its
-// measurements.
+// rateController finds the rate that a link has to spare from its queueing delay. It keeps the queue empty
+// most of the time, so it yields to any other flow, and the lowest round trip of a pair stays a true baseline.
+//
+// Many queues are not caused by the uploads: those of the household's transfers, of the only downloader's
+// loads from the origin, and of a paused host. If each lowered the rate for good, it would collapse. So the
+// controller yields to every queue, but remembers the throughput that the link has carried without one,
+// and returns to it. journal/decisions/uplink-delay.md has the measurements.
 type rateController struct {
-	rateState
+	// rate is 0 before the first sample.
+	rate float64
+	// provenRate is the highest throughput without a queue, or 0. limitingRate is its value at the last queue
+	// that the growth caused.
+	provenRate, limitingRate float64
+	// growthTime is the position in the schedule of the growth, and restartTime where it last began.
+	growthTime, restartTime time.Duration
+	// isRecovering is set from a queue until the link has carried the proven rate again.
+	isRecovering bool
+	// clearTime is the time with samples within targetDelay since the last queue, which began at queuedSince.
+	clearTime   time.Duration
+	queuedSince time.Time
+	// resumedRate, unless 0, is the rate before a queue that has ended abruptly. It returns after minClearTime.
+	resumedRate float64
+
 	filter    delayFilter
 	sampledAt time.Time
-	// lastCut is zero once a sample has been within targetDelay.
-	lastCut rateCut
-	// The effect of a cut is evaluated at evaluateAt, against the earlier evaluatedDelay.
-	evaluateAt     time.Time
-	evaluatedDelay time.Duration
+	episode   queueEpisode
 	// retryCount is the number of returns to retryRate since the rate was well above it.
 	retryCount int
 }
 
-type rateState struct {
-	// rate is 0 before the first sample.
-	rate   float64
-	hasCut bool
-	// growthTime is the time for which the rate has grown since the last cut.
-	growthTime time.Duration
-}
-
-// rateCut is the last of a series of cuts, with the state before the first.
-type rateCut struct {
-	previous   rateState
-	delay      time.Duration
-	drainsFrom time.Time
+// queueEpisode lasts from a cut until a sample is within targetDelay.
+type queueEpisode struct {
+	// rateBefore is the rate before the first cut, and 0 outside an episode.
+	rateBefore float64
+	// followsGrowth is set if the rate was growing when the queue began.
+	followsGrowth bool
+	// The effect of a cut is evaluated at evaluateAt, against the earlier evaluatedDelay.
+	evaluateAt     time.Time
+	evaluatedDelay time.Duration
+	// leastDelay is the least delay that the cuts can have left for a probe sent at leastDelayAt.
+	leastDelay   time.Duration
+	leastDelayAt time.Time
 }
 
 type delaySample struct {
 	queueDelay, roundTrip time.Duration
+	// throughput is the recent rate of the uploads, in bit/s.
+	throughput float64
 	// isSaturated is set if uploads were using the whole rate. Otherwise a short
 	// queue does not show that the link can carry it.
 	isSaturated bool
@@ -72,17 +97,26 @@ type delaySample struct {
 
 func (c *rateController) getRate() float64 { return cmp.Or(c.rate, initialRate) }
 
+func (c *rateController) getSafeRate() float64 {
+	return max(safeFraction*cmp.Or(c.provenRate, initialRate), minRate)
+}
+
+// isYielding reports whether the rate has been cut, and has not returned.
+func (c *rateController) isYielding() bool {
+	return c.episode.rateBefore > 0 || c.isRecovering && c.rate < c.getSafeRate()
+}
+
 func (c *rateController) getGrowth() float64 {
-	if !c.hasCut {
+	if c.limitingRate == 0 {
 		return fastGrowth
 	}
-	return min(slowGrowth*math.Exp2(max(c.growthTime-slowGrowthPeriod, 0).Seconds()), fastGrowth)
+	return min(slowGrowth*math.Exp2(max(c.growthTime, 0).Seconds()), fastGrowth)
 }
 
 // recordIdleTime reports that nothing has been sent for idleTime.
 func (c *rateController) recordIdleTime(idleTime time.Duration) {
 	if c.getRate() < retryRate && idleTime > minRetryDelay<<min(c.retryCount, maxRetryDoublings) {
-		c.rate, c.filter, c.lastCut, c.evaluatedDelay = retryRate, delayFilter{}, rateCut{}, 0
+		c.rate, c.filter, c.episode.evaluatedDelay = retryRate, delayFilter{}, 0
 		c.retryCount++
 	}
 }
@@ -91,50 +125,111 @@ func (c *rateController) recordIdleTime(idleTime time.Duration) {
 func (c *rateController) addSample(sample delaySample, limit float64, now time.Time) {
 	elapsed := min(now.Sub(c.sampledAt), 2*probeInterval)
 	c.rate, c.sampledAt = min(c.getRate(), max(limit, minRate)), now
-	if sample.queueDelay <= targetDelay {
-		c.undoSpuriousCuts(sample, now)
+	sample.queueDelay = max(sample.queueDelay-c.filter.findSteadyLateness(now)/2, 0)
+	if c.episode.rateBefore > 0 {
+		c.followEpisode(sample, now)
 	}
 	switch delay := c.filter.addSample(sample.queueDelay, now); {
 	case delay <= targetDelay:
-		c.evaluatedDelay = 0
-		if sample.isSaturated && sample.queueDelay <= 2*targetDelay {
-			c.rate *= math.Exp(c.getGrowth() * elapsed.Seconds())
-			c.growthTime += elapsed
-			if c.rate >= initialRate {
-				c.retryCount = 0
-			}
+		c.clearTime += elapsed
+		if sample.queueDelay <= 2*targetDelay {
+			c.raiseRate(sample, elapsed)
 		}
-	case delay <= targetDelay+c.filter.estimateNoise(now):
-		// The cause is ambiguous, so the rate stays. If it exceeds the capacity, the delay keeps rising.
-	case now.Before(c.evaluateAt):
+	case c.filter.mayBeSchedulingDelay(delay, now), now.Before(c.episode.evaluateAt):
+	case delay >= c.episode.evaluatedDelay:
+		c.cutRate(delay, sample, now)
 	default:
 		// A queue that is draining needs no further cut.
-		if delay >= c.evaluatedDelay {
-			factor := min(max(math.Exp2(-float64(delay)/float64(halvingDelay)), minCutFactor), maxCutFactor)
-			overshoot := math.Exp(c.getGrowth() * detectionDelay.Seconds())
-			if c.lastCut.drainsFrom.IsZero() {
-				c.lastCut = rateCut{c.rateState, delay, now}
-			} else {
-				// An earlier cut was already draining the queue while this probe was in flight.
-				c.lastCut.delay, c.lastCut.drainsFrom = delay, now.Add(-sample.roundTrip)
-			}
-			c.rateState = rateState{rate: max(c.rate*factor/overshoot, minRate), hasCut: true}
-		}
-		c.evaluateAt, c.evaluatedDelay = now.Add(sample.roundTrip+filterLength*probeInterval), delay
+		c.episode.evaluateAt, c.episode.evaluatedDelay = now.Add(filterLength*probeInterval), delay
 	}
 }
 
-// undoSpuriousCuts restores the rate if the delay has fallen to that of sample faster than
-// the cuts could have drained a queue.
-func (c *rateController) undoSpuriousCuts(sample delaySample, now time.Time) {
-	cut := c.lastCut
-	c.lastCut = rateCut{}
-	if cut.drainsFrom.IsZero() {
+func (c *rateController) raiseRate(sample delaySample, elapsed time.Duration) {
+	if sample.queueDelay <= targetDelay {
+		c.provenRate = max(cmp.Or(c.provenRate, initialRate), sample.throughput)
+		c.isRecovering = c.isRecovering && (c.rate < c.getSafeRate() || sample.throughput < recoveredFraction*c.provenRate)
+	}
+	if c.clearTime >= minClearTime {
+		c.rate, c.resumedRate = max(c.rate, min(c.resumedRate, c.provenRate)), 0
+	}
+	if safeRate := c.getSafeRate(); c.rate < safeRate {
+		c.rate = min(c.rate*math.Exp(recoveryGrowth*elapsed.Seconds()), safeRate)
+	} else if sample.isSaturated {
+		c.rate *= math.Exp(c.getGrowth() * elapsed.Seconds())
+		c.growthTime += elapsed
+	}
+	if sample.isSaturated && c.rate >= initialRate {
+		c.retryCount = 0
+	}
+}
+
+func (c *rateController) cutRate(delay time.Duration, sample delaySample, now time.Time) {
+	if c.episode.rateBefore == 0 {
+		c.beginEpisode(sample, now)
+	}
+	factor := min(max(math.Exp2(-float64(delay)/float64(halvingDelay)), minCutFactor), maxCutFactor)
+	c.rate = max(min(c.rate, cmp.Or(c.provenRate, initialRate))*factor, minRate)
+	c.episode.evaluateAt, c.episode.evaluatedDelay = now.Add(sample.roundTrip+filterLength*probeInterval), delay
+}
+
+// beginEpisode records a new queue. One that follows the last within minClearTime continues it.
+func (c *rateController) beginEpisode(sample delaySample, now time.Time) {
+	c.episode = queueEpisode{rateBefore: c.rate, leastDelay: sample.queueDelay, leastDelayAt: now}
+	c.provenRate = cmp.Or(c.provenRate, initialRate)
+	if c.clearTime >= minClearTime || c.queuedSince.IsZero() {
+		c.queuedSince = now
+		if sample.isSaturated && c.isRecovering {
+			c.provenRate = max(failedRecoveryFactor*c.provenRate, minRate)
+			c.restartGrowth(firstGrowthTime)
+		}
+		c.episode.followsGrowth = sample.isSaturated && !c.isRecovering
+	}
+	c.isRecovering, c.clearTime = true, 0
+}
+
+func (c *rateController) restartGrowth(growthTime time.Duration) {
+	c.growthTime, c.restartTime, c.limitingRate = growthTime, growthTime, c.provenRate
+}
+
+// followEpisode ends the episode at a sample within targetDelay. If the delay has fallen faster than the
+// cuts can drain a queue, its cause has ended, and the rate returns at once.
+func (c *rateController) followEpisode(sample delaySample, now time.Time) {
+	episode, sentAt := &c.episode, now.Add(-sample.roundTrip)
+	if elapsed := sentAt.Sub(episode.leastDelayAt); elapsed > 0 {
+		slope := min(max(1-c.rate/episode.rateBefore, 1-maxCutFactor), maxDrainSlope)
+		episode.leastDelay -= time.Duration(slope * float64(elapsed))
+		episode.leastDelayAt = sentAt
+	}
+	if sample.queueDelay > targetDelay {
+		episode.leastDelay = max(episode.leastDelay, sample.queueDelay)
 		return
 	}
-	drainTime := max(now.Sub(cut.drainsFrom)-sample.roundTrip, 0)
-	expectedDelay := cut.delay - time.Duration(float64(drainTime)*(1-c.rate/cut.previous.rate))
-	if expectedDelay-sample.queueDelay > targetDelay {
-		c.rateState = cut.previous
+	hasEndedAbruptly := episode.leastDelay-sample.queueDelay > targetDelay
+	if hasEndedAbruptly {
+		c.resumedRate = max(c.resumedRate, episode.rateBefore)
+	}
+	isLong := now.Sub(c.queuedSince) > maxOwnQueueTime+2*sample.roundTrip
+	if episode.followsGrowth {
+		c.learnFromGrowth(isLong || hasEndedAbruptly)
+	}
+	if isLong {
+		c.restartTime, c.growthTime = firstGrowthTime, max(c.growthTime, firstGrowthTime)
+	}
+	c.episode = queueEpisode{}
+}
+
+// learnFromGrowth slows the growth after a queue that it may have caused.
+func (c *rateController) learnFromGrowth(hasOtherCause bool) {
+	hasGained := c.provenRate > gainFactor*c.limitingRate
+	c.provenRate = max(provenRateDecay*min(c.provenRate, c.episode.rateBefore), minRate)
+	switch {
+	case hasOtherCause && hasGained && c.limitingRate > 0:
+		c.limitingRate = c.provenRate
+	case hasGained:
+		c.restartGrowth(firstGrowthTime)
+	case hasOtherCause:
+		c.restartGrowth(min(c.growthTime, firstGrowthTime))
+	default:
+		c.restartGrowth(max(c.restartTime-growthTimeStep, minGrowthTime))
 	}
 }

@@ -14,7 +14,7 @@ func TestCutIsUndoneOnlyIfTheDelayFallsFasterThanAQueueDrains(t *testing.T) {
 		now := time.Unix(0, 0)
 		addSample := func(elapsed, queueDelay time.Duration) {
 			now = now.Add(elapsed)
-			controller.addSample(delaySample{queueDelay: queueDelay, roundTrip: queueDelay + 20*time.Millisecond}, initialRate, now)
+			controller.addSample(delaySample{queueDelay: queueDelay, roundTrip: queueDelay + 20*time.Millisecond, isSaturated: true}, initialRate, now)
 		}
 		for count := 0; controller.getRate() == initialRate; count++ {
 			if addSample(probeInterval, 300*time.Millisecond); count == 100 {
@@ -22,7 +22,10 @@ func TestCutIsUndoneOnlyIfTheDelayFallsFasterThanAQueueDrains(t *testing.T) {
 			}
 		}
 		addSample(testCase.recoveryTime, 0)
-		if isUndone := controller.getRate() == initialRate; isUndone != testCase.isUndone {
+		for range minClearTime / probeInterval {
+			addSample(probeInterval, 0)
+		}
+		if isUndone := controller.getRate() >= provenRateDecay*initialRate; isUndone != testCase.isUndone {
 			t.Errorf("%s: the rate is %.0f of %.0f, expected the cut to be undone: %t", name, controller.getRate(), float64(initialRate), testCase.isUndone)
 		}
 	}

@@ -42,7 +42,9 @@ type sink struct {
 	// transfer is the chunk being sent, or nil.
 	transfer              *transfer
 	sentBytes, tokenCount int64
-	probes                probeState
+	pacer                 pairPacer
+	// plannedUntil is when the requests that refuseLateRequestsLocked has kept so far will have been sent.
+	plannedUntil time.Time
 	// paidAt is the time of the last new token, and owedSince that from which the
 	// next one has been due. owedSince is meaningful only while tokens are owed.
 	paidAt, owedSince time.Time
@@ -172,8 +174,10 @@ func (s *sink) handleMessage(message protocol.Message) (err error) {
 			s.stopLocked(now)
 		}
 		err = s.enqueueRequestLocked(message, now)
+	case *peerwire.Probe:
+		s.answerProbeLocked(message, now)
 	case *peerwire.Echo:
-		s.recordEchoLocked(message.RequestID, now)
+		s.recordEchoLocked(message, now)
 	case *peerwire.Goodbye, *peerwire.Settled:
 		s.stopLocked(now)
 	default:
@@ -199,6 +203,7 @@ func (s *sink) recordTokensLocked(count int, now time.Time) {
 	if count > 0 {
 		s.tokenCount, s.refusedSince = s.tokenCount+int64(count), time.Time{}
 		s.paidAt, s.owedSince, s.tradedCount = now, now, s.tradedCount+1
+		s.pacer.recordTokens(s.tokenCount, s.probes.minRoundTrip, s.peer.uploader.getUploadRateLocked(), now)
 	}
 }
 

@@ -68,6 +68,8 @@ type source struct {
 	refusalRun   refusalRun
 	// isSwitching is true from a change of the Peer's track until it is known whether the uploader suits the new one.
 	isSwitching bool
+	// contendedTime is the time since the last delivery in which requests competed with loads from the origin.
+	contendedTime time.Duration
 	// isStalled is true once endIfStalledLocked has ended the pair.
 	isStalled bool
 	// isReceiving is true from the first piece of a chunk until its payment.
@@ -260,6 +262,7 @@ func (s *source) maintainLocked(bufferLow bool, now time.Time) {
 	if len(s.requests) == 0 {
 		s.delay -= s.delay / 20
 	}
+	s.recordContentionLocked()
 	if s.checkRequestsLocked(now); s.ctx.Err() != nil || s.endIfStalledLocked(bufferLow, now) {
 		return
 	}

@@ -33,9 +33,6 @@ func (s *source) readMessages(conn Conn) error {
 		if err := s.paceMessage(message); err != nil {
 			return err
 		}
-		if id := reader.RequestID(); id != 0 {
-			s.sendEcho(id)
-		}
 		if piece, isPiece := message.(*peerwire.Piece); isPiece {
 			err = s.receivePiece(conn, piece, &current)
 		} else {
@@ -98,6 +95,12 @@ func (s *source) handleMessage(message protocol.Message, current *assembly) erro
 		s.handleSealedOfferLocked(message, now)
 	case *peerwire.SealedAnswer:
 		s.routeAnswerLocked(message)
+	case *peerwire.Probe:
+		s.answerProbeLocked(message, now)
+		return nil
+	case *peerwire.Echo:
+		s.recordEchoLocked(message, now)
+		return nil
 	case *peerwire.Goodbye:
 		if current.chunk != nil {
 			return fmt.Errorf("%w: Goodbye within chunk %d", peerwire.ErrViolation, current.chunk.ID.Index)

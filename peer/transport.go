@@ -24,6 +24,16 @@ const (
 // waiting for the remote peer.
 type Conn = io.ReadWriteCloser
 
+// DatagramConn is a Conn that also carries small datagrams, which may be lost or reordered. They
+// wait neither for the stream's unsent bytes nor for its retransmissions, so their delay is that of the path.
+type DatagramConn interface {
+	Conn
+	// SendDatagram takes ownership of datagram. It never blocks, and is safe for concurrent use.
+	SendDatagram(datagram []byte)
+	// ReceiveDatagram waits for the next datagram. It fails only when ctx ends.
+	ReceiveDatagram(ctx context.Context) ([]byte, error)
+}
+
 // Transport establishes connections from one offer and one answer, which a
 // gateway or a neighbour relays between authenticated accounts. A Transport must ensure that
 // the remote end of a Conn is the author of the payload.

@@ -37,10 +37,11 @@ type Uplink struct {
 	FixedRate bool
 
 	mutex      sync.Mutex
+	estimator  uplinkDelayEstimator
 	controller rateController
 	// freeAt is the end of the link time of the last piece.
-	freeAt                time.Time
-	usedBits, busySeconds decayingSum
+	freeAt                            time.Time
+	usedBits, recentBits, busySeconds decayingSum
 }
 
 // decayingSum is a sum whose terms decay exponentially.
@@ -61,6 +62,12 @@ func (s *decayingSum) add(amount float64, timeConstant time.Duration, now time.T
 
 func computeLinkTime(size int, bitsPerSecond int64) time.Duration {
 	return time.Duration(int64(size) * 8 * int64(time.Second) / bitsPerSecond)
+}
+
+// dividePieces returns the size of equal pieces of totalSize bytes that each take at most duration.
+func dividePieces(totalSize int, bitsPerSecond int64, duration time.Duration) int {
+	maxSize := int(min(max(bitsPerSecond/8/int64(time.Second/duration), minPieceSize), manifest.ChunkSize))
+	return totalSize / ((totalSize + maxSize - 1) / maxSize)
 }
 
 func (u *Uplink) getRateLocked(limit int64) int64 {
@@ -95,21 +102,42 @@ func (u *Uplink) reservePiece(remainingSize int, limit int64, readyAt, now time.
 	if u.FixedRate {
 		duration, tolerance = fixedPieceDuration, fixedPacingTolerance
 	}
-	maxSize := int(min(max(rate/8/int64(time.Second/duration), minPieceSize), manifest.ChunkSize))
-	size = remainingSize / ((remainingSize + maxSize - 1) / maxSize)
+	size = dividePieces(remainingSize, rate, duration)
 	linkTime := computeLinkTime(size, rate)
 	u.freeAt = slices.MaxFunc([]time.Time{u.freeAt, readyAt, now.Add(-tolerance)}, time.Time.Compare).Add(linkTime)
 	u.usedBits.add(float64(8*size), usageTimeConstant, now)
+	u.recentBits.add(float64(8*size), busyTimeConstant, now)
 	u.busySeconds.add(linkTime.Seconds(), busyTimeConstant, now)
 	return size, u.freeAt
 }
 
-// recordDelay adjusts the rate to one measurement of the queueing delay.
-func (u *Uplink) recordDelay(queueDelay, roundTrip time.Duration, limit int64, now time.Time) {
+// recordSample adjusts the rate to the echo of one path.
+func (u *Uplink) recordSample(sample pathSample, limit int64) {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
+	u.recordDelayLocked(u.estimator.addSample(sample), sample.roundTrip, limit, sample.takenAt)
+}
+
+// recordProbe reports a round of probes, and cuts the rate if the earlier ones are unanswered.
+func (u *Uplink) recordProbe(limit int64, now time.Time) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if delay := u.estimator.addProbe(now); delay > 0 {
+		u.recordDelayLocked(delay, maxBaseline, limit, now)
+	}
+}
+
+// isYielding reports whether the rate has been cut for a queue that has not ended.
+func (u *Uplink) isYielding() bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.controller.isYielding()
+}
+
+// recordDelayLocked adjusts the rate to one measurement of the queueing delay.
+func (u *Uplink) recordDelayLocked(queueDelay, roundTrip time.Duration, limit int64, now time.Time) {
 	isSaturated := u.busySeconds.add(0, busyTimeConstant, now) >= saturatedFraction
-	u.controller.addSample(delaySample{queueDelay, roundTrip, isSaturated}, float64(limit), now)
+	u.controller.addSample(delaySample{queueDelay, roundTrip, u.recentBits.add(0, busyTimeConstant, now), isSaturated}, float64(limit), now)
 }
 
 // recordLateness reports how late the timer of a piece has fired. The pacing tolerance grows by as much.

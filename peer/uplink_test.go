@@ -78,7 +78,7 @@ func (l *simulatedLink) run(duration time.Duration, limit, otherRate int64) (rat
 		}
 		for ; len(l.echoes) > 0 && !l.echoes[0].arrivesAt.After(l.now); l.echoes = l.echoes[1:] {
 			measuredDelay := l.echoes[0].queueDelay + min(l.now.Sub(dueAt), l.now.Sub(l.echoes[0].arrivesAt))
-			l.uplink.recordDelay(measuredDelay, measuredDelay+l.roundTrip, limit, l.now)
+			l.uplink.recordDelayLocked(measuredDelay, measuredDelay+l.roundTrip, limit, l.now)
 		}
 	}
 	slices.Sort(delays)
@@ -162,7 +162,7 @@ func TestUplinkYieldsToAQueueDespitePauses(t *testing.T) {
 				shortfall = fmt.Errorf("beside %d bit/s, %.0f%% of the rest is used, expected at least 50%%", otherRate, 100*usage)
 			}
 		}
-		checkSpeedGoal(t, shortfall, "throttled/uploader", "throttled/downloader", "throttled/both")
+		checkSpeedGoal(t, shortfall, "throttled/uploader", "throttled/both")
 	})
 }
 
@@ -194,7 +194,7 @@ func TestUplinkYieldsToAStandingQueueDespitePauses(t *testing.T) {
 					}
 					return nil
 				}
-				checkSpeedGoal(t, checkRateAfter(15*time.Second), "1s/long_pauses/uploader", "1s/long_pauses/both")
+				testutil.RequireNoError(t, checkRateAfter(15*time.Second))
 				testutil.RequireNoError(t, checkRateAfter(20*time.Second))
 			})
 		})
@@ -218,7 +218,7 @@ func TestUnsaturatedUplinkKeepsItsRate(t *testing.T) {
 	for range 1000 {
 		now = now.Add(probeInterval)
 		link.reservePiece(minPieceSize, 1e9, now, now)
-		link.recordDelay(0, 0, 1e9, now)
+		link.recordDelayLocked(0, 0, 1e9, now)
 	}
 	if rate, _ := link.getState(1e9, now); rate != initialRate {
 		t.Errorf("rate is %d, expected %v: the link has never carried more", rate, initialRate)
@@ -249,7 +249,7 @@ func TestSteadySchedulingDelayDoesNotCollapseTheRate(t *testing.T) {
 			if sentSize += size; endAt.After(now) {
 				now = endAt.Add(lateness)
 				link.recordLateness(lateness, now)
-				link.recordDelay(lateness, lateness+40*time.Millisecond, 1e9, now)
+				link.recordDelayLocked(lateness, lateness+40*time.Millisecond, 1e9, now)
 			}
 		}
 		if rate := float64(8*sentSize) / 60; rate < 0.9*retryRate {

@@ -17,6 +17,8 @@ const (
 	// blockedTimeout is how late a piece may be before its writer counts as blocked,
 	// and the next transfer starts beside it.
 	blockedTimeout = 30 * time.Millisecond
+	// Another transfer starts while the active ones leave more than 1/spareRateRatio of the link's rate.
+	spareRateRatio = 10
 	// tokenWaitTime is how long the requests of a sink that waits for a token keep their link time.
 	tokenWaitTime = 500 * time.Millisecond
 	// A link has minSinkSlots, and one more for each sinkSlotBitsPerSecond.
@@ -25,21 +27,21 @@ const (
 	sinkSlotBitsPerSecond = 1_250_000
 )
 
-// uploadQueue shares a Peer's part of the Uplink among its sinks. It sends one chunk
-// at a time, earliest deadline first, so a downloader with a low buffer precedes one
-// that can wait or use another uploader. Relays precede both: a relay passes chunks on
-// only if it receives them well before their deadline.
+// uploadQueue shares a Peer's part of the Uplink among its sinks. It sends as few chunks
+// at a time as fill the link, earliest deadline first, so a downloader with a low buffer
+// precedes one that can wait or use another uploader. Relays precede both: a relay passes
+// chunks on only if it receives them well before their deadline.
 type uploadQueue struct {
 	link *Uplink
 	// queue is sorted by compareRequests.
 	queue []queuedRequest
-	// active is the last transfer started, until its writer has finished.
-	active *transfer
-	// timer starts the next transfer if the writer of the active one is blocked.
+	// sendingSinks are the sinks that have a transfer.
+	sendingSinks []*sink
+	// timer starts another transfer if a writer is blocked, or the link's rate has risen.
 	timer *time.Timer
 	// usedBits is this Peer's part of the link's usage.
 	usedBits decayingSum
-	probedAt time.Time
+	prober   prober
 }
 
 type queuedRequest struct {
@@ -59,8 +61,8 @@ type transfer struct {
 	index uint32
 	size  int
 	// limit is the last positive cap, so that switching uploads off completes the chunk.
-	limit   int64
-	readyAt time.Time
+	limit              int64
+	readyAt, startedAt time.Time
 	// reservedSize bytes have link time, which ends at reservedUntil.
 	reservedSize  int
 	reservedUntil time.Time
@@ -98,6 +100,7 @@ func (s *sink) enqueueRequestLocked(request *peerwire.Request, now time.Time) er
 	position, _ := slices.BinarySearchFunc(p.uploader.queue, queued, compareRequests)
 	p.uploader.queue = slices.Insert(p.uploader.queue, position, queued)
 	s.queuedCount++
+	p.recordUploadDemandLocked(now)
 	return nil
 }
 
@@ -108,21 +111,40 @@ func (s *sink) refuseNotHeldLocked(index uint32) {
 	s.sendLocked(&peerwire.NotHeld{Index: index})
 }
 
-// dispatchUploadLocked refuses the requests that cannot be met, and starts the
-// next transfer if the link is free.
+// dispatchUploadLocked refuses the requests that cannot be met, and starts
+// transfers until the link is full.
 func (u *uploader) dispatchUploadLocked(now time.Time) {
 	limit := u.env.settings.UploadBitsPerSecond
 	if len(u.queue) == 0 || limit == 0 {
 		return
 	}
 	u.refuseLateRequestsLocked(now)
-	if u.active != nil && now.Sub(u.active.reservedUntil) < blockedTimeout {
-		u.armUplinkTimerLocked(now)
-		return
+	rate := u.getUploadRateLocked()
+	for !u.isLinkFull(rate, now) {
+		if u.cache.isStalledLocked(now) || !u.startTransferLocked(limit, now) {
+			return
+		}
 	}
-	if u.cache.isStalledLocked(now) {
-		return
+	if len(u.queue) > 0 {
+		u.armUplinkTimerLocked(rate, now)
 	}
+}
+
+// isLinkFull reports whether the transfers that are not blocked can use linkRate.
+func (u *uploadQueue) isLinkFull(linkRate int64, now time.Time) bool {
+	var usedRate int64
+	for _, s := range u.sendingSinks {
+		if !s.transfer.isBlocked(now) {
+			usedRate += s.pacer.getRate(linkRate)
+		}
+	}
+	return usedRate >= linkRate-linkRate/spareRateRatio
+}
+
+func (t *transfer) isBlocked(now time.Time) bool { return now.Sub(t.reservedUntil) >= blockedTimeout }
+
+// startTransferLocked starts the first request that can be served, and reports whether there was one.
+func (u *uploader) startTransferLocked(limit int64, now time.Time) bool {
 	for position, request := range u.queue {
 		s := request.sink
 		if s.transfer != nil {
@@ -137,26 +159,34 @@ func (u *uploader) dispatchUploadLocked(now time.Time) {
 			continue
 		}
 		s.refusedSince = time.Time{}
-		s.transfer = &transfer{index: request.index, size: request.size, limit: limit, readyAt: request.arrivedAt, reservedUntil: now}
+		s.transfer = &transfer{index: request.index, size: request.size, limit: limit, readyAt: request.arrivedAt, startedAt: now, reservedUntil: now}
 		s.queuedCount--
 		s.notifyWriter()
 		u.queue = slices.Delete(u.queue, position, position+1)
-		u.active = s.transfer
-		u.armUplinkTimerLocked(now)
-		return
+		u.sendingSinks = append(u.sendingSinks, s)
+		return true
 	}
+	return false
 }
 
-// estimateFreeTime returns when the active transfer will have been sent at rate.
+// estimateRemainingTime returns the time until the transfer will have been sent at rate.
+func (t *transfer) estimateRemainingTime(rate int64, now time.Time) time.Duration {
+	return max(t.reservedUntil.Add(computeLinkTime(t.size-t.reservedSize, rate)).Sub(now), 0)
+}
+
+// estimateFreeTime returns when a link of rate will have carried the transfers that are not blocked.
 func (u *uploadQueue) estimateFreeTime(rate int64, now time.Time) time.Time {
-	if u.active == nil {
-		return now
+	freeAt := now
+	for _, s := range u.sendingSinks {
+		if !s.transfer.isBlocked(now) {
+			freeAt = freeAt.Add(s.transfer.estimateRemainingTime(rate, now))
+		}
 	}
-	return now.Add(max(u.active.reservedUntil.Add(computeLinkTime(u.active.size-u.active.reservedSize, rate)).Sub(now), 0))
+	return freeAt
 }
 
-func (u *uploader) armUplinkTimerLocked(now time.Time) {
-	delay := u.estimateFreeTime(u.getUploadRateLocked(), now).Sub(now) + blockedTimeout
+func (u *uploader) armUplinkTimerLocked(rate int64, now time.Time) {
+	delay := u.estimateFreeTime(rate, now).Sub(now) + blockedTimeout
 	if u.timer != nil {
 		u.timer.Reset(delay)
 		return
@@ -174,16 +204,25 @@ func (u *uploader) armUplinkTimerLocked(now time.Time) {
 func (u *uploader) refuseLateRequestsLocked(now time.Time) {
 	rate := u.estimateOwnRateLocked(now)
 	payingStart, unpaidTime := u.estimateFreeTime(rate, now), time.Duration(0)
+	for _, request := range u.queue {
+		s := request.sink
+		s.plannedUntil = now
+		if s.transfer != nil {
+			s.plannedUntil = now.Add(s.transfer.estimateRemainingTime(s.pacer.getRate(rate), now))
+		}
+	}
 	u.queue = slices.DeleteFunc(u.queue, func(request queuedRequest) bool {
 		s, start, linkTime := request.sink, payingStart, computeLinkTime(request.size, rate)
 		isPaying := s.isFunded && (s.refusedSince.IsZero() || now.Sub(s.refusedSince) < tokenWaitTime)
 		if !isPaying {
 			start = start.Add(unpaidTime)
 		}
-		end := start.Add(linkTime)
+		start = slices.MaxFunc([]time.Time{start, s.plannedUntil}, time.Time.Compare)
+		end := start.Add(computeLinkTime(request.size, s.pacer.getRate(rate)))
 		if !end.After(request.deadline) && start.Sub(request.arrivedAt) <= u.env.policy.MaxQueueDelay {
+			s.plannedUntil = end
 			if isPaying {
-				payingStart = end
+				payingStart = payingStart.Add(linkTime)
 			} else {
 				unpaidTime += linkTime
 			}
@@ -209,11 +248,9 @@ func (s *sink) finishTransferLocked(sent bool) {
 		// Otherwise a downloader could take all but the last piece of any number of chunks.
 		s.payee.Cancel(s.transfer.size)
 	}
-	if p.uploader.active == s.transfer {
-		p.uploader.active = nil
-		if p.uploader.timer != nil {
-			p.uploader.timer.Stop()
-		}
+	p.uploader.sendingSinks = slices.DeleteFunc(p.uploader.sendingSinks, func(other *sink) bool { return other == s })
+	if p.uploader.timer != nil {
+		p.uploader.timer.Stop()
 	}
 	s.transfer = nil
 	p.uploader.dispatchUploadLocked(now)
@@ -284,10 +321,15 @@ func (s *sink) reservePiece(current *transfer) (size int, endAt time.Time) {
 	defer p.mutex.Unlock()
 	now := time.Now()
 	current.limit = cmp.Or(p.settings.UploadBitsPerSecond, current.limit)
-	size, endAt = p.uploader.link.reservePiece(current.size-current.reservedSize, current.limit, current.readyAt, now)
+	size, endAt = p.uploader.link.reservePiece(s.pacer.limitPieceSize(current.size-current.reservedSize), current.limit, current.readyAt, now)
+	endAt = s.pacer.reservePiece(size, p.uploader.getUploadRateLocked(), endAt)
 	current.reservedSize, current.reservedUntil, s.pieceAt = current.reservedSize+size, endAt, now
 	p.uploader.usedBits.add(float64(8*size), usageTimeConstant, now)
-	p.uploader.sendProbeLocked(now)
+	p.recordUploadDemandLocked(now)
+	tokenCount := payword.CountTokens(s.sentBytes + int64(current.size))
+	if current.reservedSize == current.size && tokenCount > payword.CountTokens(s.sentBytes) && !p.uploader.link.FixedRate {
+		s.pacer.recordSent(sentChunk{tokenCount, current.size, current.startedAt, endAt})
+	}
 	return size, endAt
 }
 

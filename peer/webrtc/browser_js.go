@@ -53,12 +53,13 @@ func newPlatform(config Config) *platform {
 	return &platform{configuration: configuration, gatherer: newGatherer(config.ICEServers), sendBuffer: jsbridge.NewByteArray(make([]byte, maxMessageSize))}
 }
 
-// connection is one RTCPeerConnection with one data channel, as a byte stream.
+// connection is one RTCPeerConnection with a data channel for the byte stream, and one for datagrams.
 // js/wasm has one thread and no preemption, so checking and closing a channel
 // needs no lock.
 type connection struct {
 	platform                *platform
 	peerConnection, channel js.Value
+	datagrams               datagramChannel
 	// removeHandlers detach and release the event handlers.
 	removeHandlers []func()
 
@@ -83,6 +84,7 @@ func (p *platform) newConnection() (*connection, error) {
 	if err := jsbridge.Try(func() {
 		c.peerConnection = constructor.New(p.configuration)
 		c.channel = c.peerConnection.Call("createDataChannel", channelLabel, map[string]any{"negotiated": true, "id": channelID})
+		c.createDatagramChannel()
 	}); err != nil {
 		return nil, err
 	}
@@ -97,7 +99,7 @@ func (p *platform) newConnection() (*connection, error) {
 		default:
 		}
 	})
-	// The protocol has one channel; another could only waste memory.
+	// The protocol has only negotiated channels; another could only waste memory.
 	c.setHandler(c.peerConnection, "ondatachannel", func(js.Value) { c.shutDown() })
 	c.setHandler(c.peerConnection, "onicegatheringstatechange", func(js.Value) {
 		if c.peerConnection.Get("iceGatheringState").String() == "complete" {

@@ -66,11 +66,12 @@ func newPlatform(config Config) *platform {
 	return result
 }
 
-// connection is one PeerConnection with one data channel, as a byte stream.
+// connection is one PeerConnection with a data channel for the byte stream, and one for datagrams.
 type connection struct {
 	gatherer       *gatherer
 	peerConnection *pion.PeerConnection
 	channel        *pion.DataChannel
+	datagrams      datagramChannel
 	opened, closed chan struct{}
 
 	// mutex orders the opening of the channel with Close.
@@ -94,8 +95,12 @@ func (p *platform) newConnection() (*connection, error) {
 		return nil, err
 	}
 	c := &connection{gatherer: p.gatherer, peerConnection: peerConnection, channel: channel, opened: make(chan struct{}), closed: make(chan struct{})}
+	if err := c.createDatagramChannel(); err != nil {
+		peerConnection.Close()
+		return nil, err
+	}
 	channel.OnOpen(c.handleOpen)
-	// The protocol has one channel; another could only waste memory.
+	// The protocol has only negotiated channels; another could only waste memory.
 	peerConnection.OnDataChannel(func(*pion.DataChannel) { c.Close() })
 	peerConnection.OnConnectionStateChange(func(state pion.PeerConnectionState) {
 		// When the other end ends DTLS, pion closes the connection without a failed state. An open

@@ -31,7 +31,8 @@ var exampleMessages = []protocol.Message{
 	&Neighbours{Statuses: []Status{{Position: 30}, {Track: 1}}},
 	&SealedOffer{Receiver: protocol.PeerKey{4}, Envelope: new(SharedKey).Seal(&Offer{Payload: make([]byte, protocol.MaxSignalSize)})},
 	&SealedAnswer{OfferID: Nonce{6}, Envelope: new(SharedKey).Seal(&Answer{Payload: make([]byte, protocol.MaxSignalSize)})},
-	&Echo{RequestID: 77},
+	&Probe{ID: 77},
+	&Echo{ID: 77, ReceivedMicros: 1 << 31},
 	&ReleaseSlot{},
 }
 

@@ -72,6 +72,7 @@ var messageConstructors = [...]func() protocol.Message{
 	TypeNeighbours:     func() protocol.Message { return new(Neighbours) },
 	TypeSealedOffer:    func() protocol.Message { return new(SealedOffer) },
 	TypeSealedAnswer:   func() protocol.Message { return new(SealedAnswer) },
+	TypeProbe:          func() protocol.Message { return new(Probe) },
 	TypeReleaseSlot:    func() protocol.Message { return new(ReleaseSlot) },
 	TypeEcho:           func() protocol.Message { return new(Echo) },
 }

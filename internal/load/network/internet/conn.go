@@ -68,10 +68,11 @@ type stream struct {
 	// Reading ends with the receiver's Close.
 	isWriteClosed, isReadClosed bool
 	// reverse is the other direction of the connection.
-	reverse *stream
+	reverse   *stream
+	datagrams datagramQueue
 }
 
-// conn is one end of a connection. It implements peer.Conn.
+// conn is one end of a connection. It implements peer.DatagramConn.
 type conn struct {
 	input, output *stream
 	// writeMutex keeps the messages of one Write together.
@@ -90,6 +91,7 @@ func newConnection(downloader, uploader *Host) (downloaderConn, uploaderConn *co
 func newStream(sender, receiver *Host, owner *shard) *stream {
 	s := &stream{internet: sender.internet, shard: owner, isWithinISP: sender.Profile.ISP == receiver.Profile.ISP}
 	s.readable.L, s.writable.L = &s.mutex, &s.mutex
+	s.datagrams.arrived = make(chan []byte, maxQueuedDatagrams)
 	coreRoundTrip := computeCoreRoundTrip(s.internet.settings, sender.Profile, receiver.Profile)
 	path := packet.Path{Sender: &sender.links, Receiver: &receiver.links, CoreDelay: coreRoundTrip / 2}
 	s.flow = packet.NewFlow(owner.network, path, packet.DataChannel, s)

@@ -87,3 +87,8 @@ func (i *Internet) NewHost(profile Profile) *Host {
 	h.links.Uplink.BitsPerSecond, h.links.Downlink.BitsPerSecond = profile.UploadMbps*1e6, profile.DownloadMbps*1e6
 	return h
 }
+
+// MeasureUplinkQueue returns the time for which a packet would now wait for the host's uplink.
+func (h *Host) MeasureUplinkQueue() time.Duration {
+	return h.links.MeasureUplinkQueue(h.shard.readClock())
+}

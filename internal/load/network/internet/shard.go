@@ -29,6 +29,8 @@ type command struct {
 	at   time.Duration
 	flow *packet.Flow
 	size int
+	// datagramTag is positive if the message is a datagram.
+	datagramTag int64
 }
 
 const abortSize = -1
@@ -52,9 +54,12 @@ func (s *shard) run(ctx context.Context) {
 		// A command takes effect at its own time, so a late tick delays only the deliveries.
 		for _, next := range commands {
 			s.network.Advance(next.at)
-			if next.size == abortSize {
+			switch {
+			case next.size == abortSize:
 				next.flow.Abort()
-			} else {
+			case next.datagramTag > 0:
+				next.flow.SendDatagram(next.size, next.datagramTag)
+			default:
 				next.flow.Write(next.size)
 			}
 		}
@@ -64,8 +69,10 @@ func (s *shard) run(ctx context.Context) {
 
 func (s *shard) readClock() time.Duration { return time.Since(s.startedAt) }
 
-func (s *shard) submitCommand(flow *packet.Flow, size int) {
+func (s *shard) submitCommand(flow *packet.Flow, size int) { s.submitDatagram(flow, size, 0) }
+
+func (s *shard) submitDatagram(flow *packet.Flow, size int, tag int64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.commands = append(s.commands, command{s.readClock(), flow, size})
+	s.commands = append(s.commands, command{s.readClock(), flow, size, tag})
 }

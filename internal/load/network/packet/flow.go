@@ -13,6 +13,13 @@ type Handler interface {
 	HandleDelivery(deliveredAt time.Duration)
 }
 
+// DatagramHandler is a Handler whose Flow also carries datagrams.
+type DatagramHandler interface {
+	Handler
+	// HandleDatagram reports that the datagram with tag has reached the receiver.
+	HandleDatagram(tag int64)
+}
+
 // Flow is one direction of a connection. It delivers messages reliably and in order, so a
 // lost packet delays all later messages until it has been sent again.
 type Flow struct {
@@ -38,7 +45,16 @@ func (f *Flow) Write(size int) {
 		f.sender.window.restart(&f.protocol)
 	}
 	f.sender.writtenOffset += int64(size)
+	f.sender.unsentMessageEnds.push(f.sender.writtenOffset)
 	f.receiver.messageEnds.push(f.sender.writtenOffset)
+	f.sendPackets(f.network.now)
+}
+
+// SendDatagram sends a message of at most one packet that is neither ordered nor retransmitted, as on a second
+// channel of the same SCTP association. It shares the congestion window, and precedes the messages that have not
+// begun. The Flow's handler must be a DatagramHandler, and tag must be positive.
+func (f *Flow) SendDatagram(size int, tag int64) {
+	f.sender.datagrams.push(span{size: size, datagramTag: tag})
 	f.sendPackets(f.network.now)
 }
 
@@ -51,6 +67,8 @@ func (f *Flow) handleEvent(current event) {
 		f.receivePacket(current.number, current.at)
 	case eventDelivery:
 		f.handler.HandleDelivery(current.at)
+	case eventDatagram:
+		f.handler.(DatagramHandler).HandleDatagram(current.number)
 	case eventAck:
 		f.handleAck(current)
 	case eventAckTimer:

@@ -73,6 +73,13 @@ func (h *Host) measureDelay(link *Link, now time.Duration, random *rand.Rand) ti
 	return link.computeExitTime(now, random) - now
 }
 
+// MeasureUplinkQueue returns the time for which a packet would wait for the uplink at now.
+func (h *Host) MeasureUplinkQueue(now time.Duration) time.Duration {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return max(h.Uplink.freeAt-now, 0)
+}
+
 // Path leads from a Sender to a Receiver.
 type Path struct {
 	Sender, Receiver *Host

@@ -33,12 +33,15 @@ const (
 	eventAck
 	eventAckTimer
 	eventRetransmissionTimer
+	// eventDatagram is a datagram at the receiver.
+	eventDatagram
 )
 
 type event struct {
 	at   time.Duration
 	flow *Flow
 	// number names the packet that arrives, or the last one that an acknowledgement covers.
+	// In eventDatagram, it is the datagram's tag.
 	number int64
 	// offset is the end of the bytes that an acknowledgement covers without a gap.
 	offset int64

@@ -46,17 +46,14 @@ func (f *Flow) receivePacket(number int64, now time.Duration) {
 	if !hasPassed {
 		return
 	}
-	r.lastNumber, r.highestOffset = number, max(r.highestOffset, sent.offset+int64(sent.size))
-	hadGap := r.getContiguousOffset() < r.highestOffset
-	if index, fillsGap := slices.BinarySearch(r.gaps, sent.offset); fillsGap {
-		r.gaps = slices.Delete(r.gaps, index, index+1)
+	var hadGap bool
+	if sent.datagramTag > 0 {
+		hadGap = len(r.gaps) > 0
+		f.network.scheduleEvent(event{at: receivedAt + f.drawReadDelay(), flow: f, number: sent.datagramTag, kind: eventDatagram})
+	} else {
+		hadGap = f.receiveSpan(sent.span, receivedAt)
 	}
-	for len(r.messageEnds.list()) > 0 && r.messageEnds.list()[0] <= r.getContiguousOffset() {
-		r.messageEnds.pop()
-		readDelay := time.Duration(f.network.random.ExpFloat64() * float64(f.protocol.readDelay))
-		r.lastDeliveryAt = max(r.lastDeliveryAt, receivedAt+readDelay)
-		f.network.scheduleEvent(event{at: r.lastDeliveryAt, flow: f, kind: eventDelivery})
-	}
+	r.lastNumber = number
 	isWindowSmall := f.sender.window.size < f.protocol.immediateAckWindow*f.protocol.payloadSize
 	if hadGap || r.hasUnackedPacket || isWindowSmall || f.protocol.ackDelay == 0 {
 		f.sendAck(receivedAt, now)
@@ -64,6 +61,26 @@ func (f *Flow) receivePacket(number int64, now time.Duration) {
 	}
 	r.hasUnackedPacket, r.ackDueAt = true, receivedAt+f.protocol.ackDelay
 	f.armAckTimer()
+}
+
+// receiveSpan delivers the messages that received completes, and reports whether earlier bytes were missing.
+func (f *Flow) receiveSpan(received span, receivedAt time.Duration) (hadGap bool) {
+	r := &f.receiver
+	r.highestOffset = max(r.highestOffset, received.offset+int64(received.size))
+	hadGap = r.getContiguousOffset() < r.highestOffset
+	if index, fillsGap := slices.BinarySearch(r.gaps, received.offset); fillsGap {
+		r.gaps = slices.Delete(r.gaps, index, index+1)
+	}
+	for len(r.messageEnds.list()) > 0 && r.messageEnds.list()[0] <= r.getContiguousOffset() {
+		r.messageEnds.pop()
+		r.lastDeliveryAt = max(r.lastDeliveryAt, receivedAt+f.drawReadDelay())
+		f.network.scheduleEvent(event{at: r.lastDeliveryAt, flow: f, kind: eventDelivery})
+	}
+	return hadGap
+}
+
+func (f *Flow) drawReadDelay() time.Duration {
+	return time.Duration(f.network.random.ExpFloat64() * float64(f.protocol.readDelay))
 }
 
 // sendAck sends an acknowledgement at sentAt, which is not before now.

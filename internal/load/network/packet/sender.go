@@ -9,6 +9,8 @@ import (
 type span struct {
 	offset int64
 	size   int
+	// datagramTag is positive in a datagram, which has no offset.
+	datagramTag int64
 }
 
 // transmission is one sending of a span.
@@ -36,6 +38,10 @@ type sender struct {
 	missing     []missingSpan
 	// lost holds the spans that wait to be sent again.
 	lost queue[span]
+	// datagrams wait for the window, and for sentOffset to reach the end of a message.
+	datagrams         queue[span]
+	unsentMessageEnds queue[int64]
+	isWithinMessage   bool
 	// flightSize is the bytes of unacked and of missing that count against the window.
 	flightSize int
 	window     congestionWindow
@@ -57,7 +63,11 @@ func (f *Flow) sendPackets(now time.Duration) {
 			f.transmitSpan(s.lost.pop(), now)
 			continue
 		}
-		next := span{s.sentOffset, int(min(s.writtenOffset-s.sentOffset, int64(f.protocol.payloadSize)))}
+		if len(s.datagrams.list()) > 0 && !s.isWithinMessage {
+			f.transmitSpan(s.datagrams.pop(), now)
+			continue
+		}
+		next := span{offset: s.sentOffset, size: int(min(s.writtenOffset-s.sentOffset, int64(f.protocol.payloadSize)))}
 		if next.size == 0 {
 			break
 		}
@@ -65,6 +75,10 @@ func (f *Flow) sendPackets(now time.Duration) {
 			s.progressAt = now
 		}
 		s.sentOffset += int64(next.size)
+		s.isWithinMessage = true
+		for ends := &s.unsentMessageEnds; len(ends.list()) > 0 && ends.list()[0] <= s.sentOffset; ends.pop() {
+			s.isWithinMessage = false
+		}
 		f.transmitSpan(next, now)
 	}
 	if s.sentOffset > firstOffset {
@@ -95,8 +109,10 @@ func (f *Flow) passLink(host *Host, link *Link, sent *transmission, now time.Dur
 	}
 	if !hasPassed {
 		sent.isDropped = true
-		f.receiver.addGap(sent.offset)
-		f.armRetransmissionTimer(now)
+		if sent.datagramTag == 0 {
+			f.receiver.addGap(sent.offset)
+			f.armRetransmissionTimer(now)
+		}
 	}
 	return exitAt, hasPassed
 }
@@ -142,13 +158,17 @@ func (f *Flow) countLossReports(now time.Duration) {
 		s.recoveryOffset = s.sentOffset
 		s.window.recordLoss(&f.protocol)
 		// The first retransmission does not wait for the window.
-		f.transmitSpan(s.lost.pop(), now)
+		if len(s.lost.list()) > 0 {
+			f.transmitSpan(s.lost.pop(), now)
+		}
 	}
 }
 
 func (s *sender) markLost(lost span) {
 	s.flightSize -= lost.size
-	s.lost.push(lost)
+	if lost.datagramTag == 0 {
+		s.lost.push(lost)
+	}
 }
 
 // computeTimeout returns the current retransmission timeout.
