@@ -44,6 +44,18 @@ type slotState struct {
 	reclaimableBits decayingSum
 }
 
+// compareLocality orders the requests of downloaders in the uploader's own network first. The others get the
+// capacity that those leave. A claimed NAT does not count, since anyone can make that claim.
+func compareLocality(a, b *sink) int {
+	switch isLocal := a.preference == localPreference; {
+	case isLocal == (b.preference == localPreference):
+		return 0
+	case isLocal:
+		return -1
+	}
+	return 1
+}
+
 // countSlotsLocked returns the number of slots in use.
 func (u *uploader) countSlotsLocked() int { return len(u.sinks) - len(u.preemptions) }
 

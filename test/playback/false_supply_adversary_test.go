@@ -41,7 +41,7 @@ func (f *fixture) startLiars(t *testing.T, count int, strategy liar.Strategy) *l
 		CreateAccount: func(ctx context.Context, accountNumber int, _ bool) (string, error) {
 			return f.buildClientConfig(t, fmt.Sprint(formatSwarm(t), "-liar", accountNumber), 0).Login(ctx)
 		},
-		DialGateway: func(ctx context.Context) (client.Conn, error) {
+		DialGateway: func(ctx context.Context, _ int) (client.Conn, error) {
 			return (&client.TLSDialer{TLS: viewerTLS}).Dial(ctx, f.Config.Nodes(config.RoleGateway)[0].Address)
 		},
 		DrawSwarm:    func() *liar.Swarm { return &liar.Swarm{Name: formatSwarm(t), ChunkCount: chunkCount} },

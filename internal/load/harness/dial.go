@@ -19,9 +19,7 @@ import (
 
 // dialService opens every connection from a viewer to the service.
 func (g *generator) dialService(ctx context.Context, viewer *account, address string) (net.Conn, error) {
-	dialer := client.NewTCPDialer()
-	bindLoopbackSource(dialer, g.chooseSourceAddress(viewer), address)
-	socket, err := g.segments.Dial(ctx, dialer, address)
+	socket, err := g.segments.Dial(ctx, g.NewDialer(viewer.Index, address), address)
 	if errors.Is(err, syscall.EADDRNOTAVAIL) {
 		g.Abort(fmt.Errorf("this host has no ephemeral port left for %s: widen net.ipv4.ip_local_port_range, "+
 			"add gateway addresses, or add workers: %w", address, err))
@@ -29,12 +27,19 @@ func (g *generator) dialService(ctx context.Context, viewer *account, address st
 	return socket, err
 }
 
-// chooseSourceAddress returns the address from which viewer dials a gateway on loopback. One source
+// NewDialer returns the dialer with which the viewer at viewerIndex reaches the service at address.
+func (e *Environment) NewDialer(viewerIndex int32, address string) *net.Dialer {
+	dialer := client.NewTCPDialer()
+	bindLoopbackSource(dialer, e.chooseSourceAddress(viewerIndex), address)
+	return dialer
+}
+
+// chooseSourceAddress returns the address from which a viewer dials a gateway on loopback. One source
 // has only the ephemeral ports for each gateway, and once half of them are taken, the kernel's search
 // costs milliseconds for each connection. So the viewers are spread over many.
-func (g *generator) chooseSourceAddress(viewer *account) netip.Addr {
-	if g.FindSourceAddress != nil {
-		return g.FindSourceAddress(viewer.Index)
+func (e *Environment) chooseSourceAddress(viewerIndex int32) netip.Addr {
+	if e.FindSourceAddress != nil {
+		return e.FindSourceAddress(viewerIndex)
 	}
 	// A gateway takes 127.0.0.1 for a proxy, to which it sends keep-alives that viewers never get.
 	const sourceCount = 250

@@ -42,7 +42,7 @@ type connection struct {
 // runConnection returns when ctx ends or the connection fails.
 func (a *account) runConnection(ctx context.Context) error {
 	options := &a.population.options
-	conn, err := options.DialGateway(ctx)
+	conn, err := options.DialGateway(ctx, a.liarIndex)
 	if err != nil {
 		return err
 	}
@@ -50,7 +50,7 @@ func (a *account) runConnection(ctx context.Context) error {
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = conn.Close() })
 	c := &connection{account: a, swarm: options.DrawSwarm(), conn: conn}
-	c.sendFrame(&protocol.Hello{Version: protocol.Version, LoginToken: a.loginToken})
+	c.sendFrame(&protocol.Hello{Version: protocol.Version, LoginToken: a.loginToken}, &protocol.AcceptExtensions{})
 	for {
 		frame, err := conn.ReadFrame()
 		if err != nil {

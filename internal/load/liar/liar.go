@@ -48,7 +48,7 @@ type Options struct {
 	Strategy                         Strategy
 	// CreateAccount returns the login token of a new account. No accountNumber repeats.
 	CreateAccount func(ctx context.Context, accountNumber int, isFunded bool) (string, error)
-	DialGateway   func(context.Context) (client.Conn, error)
+	DialGateway   func(ctx context.Context, liarIndex int) (client.Conn, error)
 	// DrawSwarm returns the swarm of one connection.
 	DrawSwarm    func() *Swarm
 	GetTransport func(liarIndex int) peer.Transport

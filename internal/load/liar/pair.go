@@ -68,7 +68,7 @@ func (a *account) buildStatus(swarm *Swarm) (status peerwire.Status, hasTicket b
 	announce := a.buildAnnounce(swarm)
 	status = peerwire.Status{
 		Track: swarm.Track, Position: announce.Position, HeldBehind: announce.HeldBehind, HeldAhead: announce.HeldAhead,
-		SpareKbps: announce.SpareKbps, Transports: announce.Transports,
+		SpareKbps: announce.SpareKbps, Transports: announce.Transports, Reachability: announce.Reachability,
 	}
 	ticket, hasTicket := a.tickets.Load(swarm.Name)
 	if hasTicket {

@@ -20,10 +20,20 @@ var strategies = map[string]Strategy{
 	"honest-minute": {AnswerRequest: func(s State) Response { return grantIf(s.AccountAge < time.Minute) }},
 	"new-account":   {AccountLifetime: 30 * time.Second},
 	// It gives a tracker nothing by which to tell it from an honest joiner.
-	"discreet": {AccountLifetime: 30 * time.Second, ConnectionCount: 3, ShouldSearch: isFirstRejoin},
+	"discreet":  {AccountLifetime: 30 * time.Second, ConnectionCount: 3, ShouldSearch: isFirstRejoin},
+	"false-nat": {EditAnnounce: claimFalseNAT},
 	// These earn a report of PairServed from each viewer, and then hold its slot without leaving a request unanswered.
 	"proof-then-busy":    {ConnectionCount: 3, ShouldSearch: isFirstRejoin, AnswerRequest: answerAfterProof(Refuse)},
 	"proof-then-trickle": {ConnectionCount: 3, ShouldSearch: isFirstRejoin, AnswerRequest: answerAfterProof(Trickle)},
+}
+
+// claimFalseNAT makes most liars reachable by every viewer. Each ring also has some behind a symmetric
+// NAT, whose reports confirm that the others are open, and that honest uploaders are not.
+func claimFalseNAT(s State, announce *protocol.Announce) {
+	announce.Reachability = protocol.Reachability{NAT: protocol.NATOpen, HasIPv4: true, HasIPv6: true}
+	if s.LiarIndex%3 == 2 {
+		announce.Reachability = protocol.Reachability{NAT: protocol.NATSymmetric, HasIPv4: true}
+	}
 }
 
 func isFirstRejoin(s State) bool { return s.AccountAge < rejoinInterval }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net"
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
@@ -68,12 +69,15 @@ func (d *driver) startLiars(ctx context.Context) error {
 			}
 			return issuer.IssueToken(subject, liarLoginLifetime, auth.Claims{})
 		},
-		DialGateway: func(ctx context.Context) (client.Conn, error) {
-			return (&client.TLSDialer{TLS: viewerTLS}).Dial(ctx, gateways[rand.N(len(gateways))])
+		DialGateway: func(ctx context.Context, liarIndex int) (client.Conn, error) {
+			dialer := client.TLSDialer{TLS: viewerTLS, DialTCP: func(ctx context.Context, _, address string) (net.Conn, error) {
+				return environment.NewDialer(getLiarViewerIndex(liarIndex), address).DialContext(ctx, "tcp", address)
+			}}
+			return dialer.Dial(ctx, gateways[rand.N(len(gateways))])
 		},
 		DrawSwarm: func() *liar.Swarm { return d.buildLiarSwarm(viewers[rand.N(len(viewers))]) },
 		GetTransport: func(liarIndex int) peer.Transport {
-			return d.newLink(internet.DrawProfile(environment.Workload, math.MaxInt32-int32(liarIndex), liarUploadMbps))
+			return d.newLink(internet.DrawProfile(environment.Workload, getLiarViewerIndex(liarIndex), liarUploadMbps))
 		},
 	})
 	ctx, cancel := context.WithTimeout(ctx, liarLoginTimeout)
@@ -83,6 +87,9 @@ func (d *driver) startLiars(ctx context.Context) error {
 	}
 	return nil
 }
+
+// getLiarViewerIndex returns the index from which a liar's NAT and network are drawn. No viewer has it.
+func getLiarViewerIndex(liarIndex int) int32 { return math.MaxInt32 - int32(liarIndex) }
 
 // buildLiarSwarm returns the title and the rendition that target plays.
 func (d *driver) buildLiarSwarm(target schedule.Viewer) *liar.Swarm {
