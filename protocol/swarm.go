@@ -42,7 +42,8 @@ const (
 
 // Limits on the fields of gateway messages.
 const (
-	MaxLoginTokenSize = 4096
+	// MaxLoginTokenSize fits the token of a viewer in 200 groups, for which issuers write about 11 KB.
+	MaxLoginTokenSize = 16 << 10
 	MaxTitleLength    = 128
 	MaxPublicKeys     = 16
 	MaxPeersPerReply  = 24

@@ -21,8 +21,9 @@ import (
 	"github.com/novellastream/chunkpay/internal/rpc/router"
 )
 
-// MaxHeaderSize limits the header of an HTTP request, and a PROXY header.
-const MaxHeaderSize = 16 << 10
+// MaxHeaderSize limits the header of an HTTP request. It fits the largest login token, or the
+// cookies that a browser sends to the gateways' domain. Memory is allocated as a header arrives.
+const MaxHeaderSize = 32 << 10
 
 // MaxBodySize limits the JSON body of a request. It fits the largest Redeem.
 const MaxBodySize = 128 << 10
