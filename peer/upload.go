@@ -30,7 +30,8 @@ const (
 // uploadQueue shares a Peer's part of the Uplink among its sinks. It sends as few chunks
 // at a time as fill the link, earliest deadline first, so a downloader with a low buffer
 // precedes one that can wait or use another uploader. Relays precede both: a relay passes
-// chunks on only if it receives them well before their deadline.
+// chunks on only if it receives them well before their deadline. That order applies first to
+// the downloaders in the uploader's own network, and then to the others.
 type uploadQueue struct {
 	link *Uplink
 	// queue is sorted by compareRequests.
@@ -53,7 +54,7 @@ type queuedRequest struct {
 }
 
 func compareRequests(a, b queuedRequest) int {
-	return cmp.Or(cmp.Compare(b.relayMbps, a.relayMbps), a.deadline.Compare(b.deadline))
+	return cmp.Or(compareLocality(a.sink, b.sink), cmp.Compare(b.relayMbps, a.relayMbps), a.deadline.Compare(b.deadline))
 }
 
 // transfer is a chunk that is being sent.
