@@ -55,6 +55,7 @@ async function startPage(): Promise<void> {
     isFrozen: undefined,
     isLoginRefused: false,
     isStopped: false,
+    phase: "playing",
     errorCodes: new Set(),
   };
   const fetchLoginToken = async () => {
@@ -93,13 +94,29 @@ async function startPage(): Promise<void> {
   bindStatus(chunkpay, hls, observed);
   preferences.bind(chunkpay);
   bindQualityMenu(chunkpay, hls);
+  bindStopButton(chunkpay, hls, observed);
+}
+
+function bindStopButton(chunkpay: Chunkpay, hls: Hls, observed: EventObservations): void {
+  const button = getElement("stop", HTMLButtonElement);
+  button.onclick = async () => {
+    button.disabled = true;
+    getElement("quality", HTMLSelectElement).disabled = true;
+    hls.stopLoad();
+    hls.detachMedia();
+    observed.phase = "lingering";
+    await chunkpay.linger();
+    hls.destroy();
+    observed.phase = "closed";
+  };
 }
 
 function bindStatus(chunkpay: Chunkpay, hls: Hls, observed: EventObservations): void {
   const chart = new RateChart(getElement("chart", Element), getElement("chart-maximum", Element));
   const origin = new Probe(() => fetchJson("/player/catalog", { cache: "no-store" }), PROBE_INTERVAL_MS);
   const ledger = new Probe(async () => {
-    if (!observed.statistics?.connected) return;
+    // After the loss of a gateway, this read also makes the client reconnect at once.
+    if (!observed.statistics) return;
     const { peersEnabled } = observed.statistics;
     const quote = await chunkpay.getQuote();
     if (peersEnabled === observed.statistics.peersEnabled) observed.isFrozen = quote.frozen;

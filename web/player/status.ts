@@ -16,6 +16,8 @@ export interface Observations {
   isLoginRefused: boolean;
   /** The player has reported a fatal error, and has loaded nothing since. */
   isStopped: boolean;
+  /** `lingering` lasts from a click on Stop until the page has stopped uploading. */
+  phase: "playing" | "lingering" | "closed";
   /** The codes of all errors so far. */
   errorCodes: Set<string>;
 }
@@ -39,6 +41,12 @@ export function describeStatus(observed: Observations): Status {
     explanation,
     isHealthy: false,
   });
+  if (observed.phase === "lingering") {
+    const explanation = "You earn for up to a minute more. Switch off Upload and earn to end that now.";
+    return { label: "Stopped, still uploading", explanation, isHealthy: true };
+  }
+  if (observed.phase === "closed")
+    return { label: "Stopped", explanation: "Press Open to watch again.", isHealthy: true };
   if (isOriginSilent) {
     return {
       label: "The origin is not answering",

@@ -247,6 +247,15 @@ export class Chunkpay {
   }
 
   /**
+   * Stops buying chunks, and resolves after uploading for up to 55 s more, which spreads the exits of an audience.
+   * Call it when the viewer has finished and the player has stopped loading, and destroy the player afterwards.
+   * It resolves at once if uploading is or becomes off, if playback resumes, or on `close`. It never rejects.
+   */
+  async linger(): Promise<void> {
+    await this.#session?.linger();
+  }
+
+  /**
    * Pays for the chunks in transit, redeems the earnings and frees the cache, unless a `Seeder` takes over.
    * The page keeps the connection for its next title. It never rejects.
    */

@@ -138,6 +138,8 @@ export interface CoreSession {
   setEntitlement(token: string): Promise<void>;
   reportPlayback(report: PlaybackReport): Promise<void>;
   getStatistics(): Promise<CoreStatus>;
+  /** Stops downloading, and resolves at the periodic frame, or when uploading ends, a read starts or `close` is called. */
+  linger(): Promise<void>;
   /** Precedes `close`. If the page's seeder takes the session, it returns true, and `close` waits for the seeder. */
   keepServing(): Promise<boolean>;
   close(): Promise<CoreStatus>;

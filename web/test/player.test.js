@@ -110,6 +110,31 @@ describe("the player page", { skip: findSkipReason("chrome") }, () => {
     assert.equal((await first.waitUntil("it has started", () => window.hls && window.chunkpay.settings)).upload, false);
   });
 
+  test("a stopped page uploads until its viewer switches that off", async () => {
+    const player = await Player.open(context, cluster, "leaver");
+    const waitForLabel = (label) =>
+      player.waitUntil(label, (label) => document.getElementById("connection").textContent === label, label);
+    await player.page.click("#upload");
+    await player.waitForPlayback();
+    await player.waitUntil(
+      "it has chunks to upload",
+      () => window.statistics?.connected && window.statistics.cacheBytes,
+    );
+    await player.page.evaluate(() => window.chunkpay.getBalance());
+    await player.page.click("#stop");
+    await sleep(3000);
+    await waitForLabel("Stopped, still uploading");
+    const switchedAt = performance.now();
+    await player.page.click("#upload");
+    await waitForLabel("Stopped");
+    assert.ok(performance.now() - switchedAt < 25_000, "the page has waited for its periodic frame");
+    await assert.rejects(
+      player.page.evaluate(() => window.chunkpay.getBalance()),
+      /closed/,
+    );
+    assert.deepEqual(await player.page.evaluate(() => window.errorCodes), []);
+  });
+
   test("two tabs of one account earn, and a later tab redeems what both left in their wallets", async (t) => {
     const tabs = [];
     // In a shared swarm, a payer's join may also fund the other tab, and a killed payer cannot release that chain.

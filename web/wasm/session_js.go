@@ -50,7 +50,7 @@ func openSession(connection *peer.Connection, options js.Value) (any, error) {
 	var object js.Value
 	object, s.releaseMethods = exportMethods(map[string]method{
 		"readChunks": s.readChunks, "addChunk": s.addChunk, "releaseChunks": s.releaseChunks, "addOriginBytes": s.addOriginBytes,
-		"recordOriginLoad": s.recordOriginLoad, "planProbe": s.planProbe,
+		"recordOriginLoad": s.recordOriginLoad, "planProbe": s.planProbe, "linger": s.linger,
 		"setPlayhead": s.setPlayhead, "setSettings": s.setSettings, "setEntitlement": s.setEntitlement,
 		"reportPlayback": s.reportPlayback, "getStatistics": s.getStatistics, "keepServing": s.keepServing, "close": s.close,
 	})
