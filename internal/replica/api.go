@@ -29,6 +29,7 @@ type (
 	NotLeaderError = core.NotLeaderError
 	Member         = core.Member
 	Layout         = core.Layout
+	LeaderZones    = core.LeaderZones
 	GroupStatus    = core.GroupStatus
 	Status         = core.Status
 )

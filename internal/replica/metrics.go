@@ -48,6 +48,9 @@ var groupGauges = []groupGauge{
 		}
 		return 0
 	}),
+	newGroupGauge("depends_on_one_zone", "1 on a leader whose group stops if one zone is lost.", func(s *GroupStatus) uint64 {
+		return uint64(min(len(s.CriticalZone), 1))
+	}),
 	newGroupGauge("writes_stopped", "1 on a leader that completes no write.", func(s *GroupStatus) uint64 { return uint64(min(len(s.WriteFailure), 1)) }),
 	newGroupGauge("term", "Raft term of the local replica.", func(s *GroupStatus) uint64 { return s.Term }),
 	newGroupGauge("commit_index", "Last entry known to be committed.", func(s *GroupStatus) uint64 { return s.CommitIndex }),

@@ -85,6 +85,9 @@ func (n *Node) Status() Status {
 // MarkDegraded makes the node hand its groups to a healthy one, and decline them for a while.
 func (n *Node) MarkDegraded(reason string) { n.step(func() { n.core.MarkDegraded(reason) }) }
 
+// SetLeaderZones moves leadership to the first of zones that can take it. Every node needs the same list.
+func (n *Node) SetLeaderZones(zones LeaderZones) { n.step(func() { n.core.SetLeaderZones(zones) }) }
+
 // IsCatchingUp reports whether the node still loads, replays or receives the state of
 // some group that it should host. It is true for a stopped node.
 func (n *Node) IsCatchingUp() bool {

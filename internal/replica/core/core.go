@@ -76,9 +76,10 @@ type Core struct {
 	changedGroups []*group
 	// peers is in order of first contact.
 	peers []*peer
-	// placement is derived from the members of group 0.
-	placement [][]Member
-	writer    logWriter
+	// placement is derived from the members of group 0, and from leaderZones.
+	placement   [][]Member
+	leaderZones LeaderZones
+	writer      logWriter
 
 	tickCount         int
 	degradedUntilTick int
@@ -132,7 +133,7 @@ func (c *Core) getGroup(id GroupID) (*group, error) {
 func (c *Core) members() []Member { return c.groups[0].membership.Members }
 
 func (c *Core) updatePlacement() {
-	c.placement = placeReplicas(c.members(), len(c.groups), c.config.Layout.ReplicaCount)
+	c.placement = placeReplicas(c.members(), len(c.groups), c.config.Layout.ReplicaCount, c.leaderZones)
 }
 
 // Tick advances time by TickInterval.

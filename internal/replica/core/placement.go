@@ -7,24 +7,25 @@ import (
 
 // placeReplicas returns, for each group, the members that should host it, in
 // order of preference for leadership. It is rendezvous hashing, followed by the
-// moves that even out the load. The result depends only on the set of members,
-// so all leaders work towards the same placement without coordination.
-func placeReplicas(members []Member, groupCount, replicaCount int) [][]Member {
-	getSpareCost := func(member Member) int {
+// moves that even out the load. The result depends only on the set of members
+// and on leaderZones, so all leaders work towards the same placement without coordination.
+func placeReplicas(members []Member, groupCount, replicaCount int, leaderZones LeaderZones) [][]Member {
+	getBaseCost := func(member Member) int {
+		cost := leaderZones.GetRank(member.Zone) * zoneRankCost
 		if member.Spare {
-			return spareCost
+			cost += spareCost
 		}
-		return 0
+		return cost
 	}
 	placement, counts := make([][]Member, groupCount), map[NodeID]int{}
 	for group := range placement {
 		for range replicaCount {
-			member, _ := chooseMember(GroupID(group), members, placement[group], getSpareCost) // validateMembers ensures enough
+			member, _ := chooseMember(GroupID(group), members, placement[group], getBaseCost) // validateMembers ensures enough
 			placement[group] = append(placement[group], member)
 			counts[member.ID]++
 		}
 	}
-	getCost := func(member Member) int { return getSpareCost(member) + counts[member.ID] }
+	getCost := func(member Member) int { return getBaseCost(member) + counts[member.ID] }
 	// Only a member above the mean gives up a replica at first, which keeps
 	// most of the hashed placement, and so limits the moves when members change.
 	meanCount := (groupCount*replicaCount + len(counts) - 1) / len(counts)
@@ -46,21 +47,23 @@ func placeReplicas(members []Member, groupCount, replicaCount int) [][]Member {
 			}
 		}
 	}
-	spreadLeaders(placement)
+	spreadLeaders(placement, leaderZones)
 	return placement
 }
 
-// spreadLeaders reorders each group until no swap evens out the first members.
-func spreadLeaders(placement [][]Member) {
+// spreadLeaders reorders each group by leaderZones, and then until no swap within
+// the best rank evens out the first members.
+func spreadLeaders(placement [][]Member, leaderZones LeaderZones) {
 	counts := map[NodeID]int{}
 	for _, placed := range placement {
+		slices.SortStableFunc(placed, leaderZones.compareMembers)
 		counts[placed[0].ID]++
 	}
 	for moved := true; moved; {
 		moved = false
 		for _, placed := range placement {
 			for index, other := range placed {
-				if counts[other.ID]+1 < counts[placed[0].ID] {
+				if counts[other.ID]+1 < counts[placed[0].ID] && leaderZones.compareMembers(other, placed[0]) == 0 {
 					counts[placed[0].ID]--
 					counts[other.ID]++
 					placed[0], placed[index], moved = other, placed[0], true
@@ -73,6 +76,9 @@ func spreadLeaders(placement [][]Member) {
 // spareCost is the cost at which a spare is the last resort of chooseMember,
 // whatever its zone.
 const spareCost = 1 << 30
+
+// zoneRankCost exceeds any replica count, so load never moves a replica out of a leader zone.
+const zoneRankCost = 2 * MaxGroupCount
 
 // substituteFailedMembers returns placed with each failed member replaced by a live
 // one, preferably a spare. A failed member without a substitute stays.

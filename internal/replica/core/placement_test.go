@@ -22,7 +22,7 @@ func TestPlacementIsBalanced(t *testing.T) {
 	for _, groupCount := range []int{16, 64} {
 		for memberCount := 3; memberCount <= 16; memberCount++ {
 			replicaCounts, leaderCounts := make([]int, memberCount), make([]int, memberCount)
-			for _, placed := range placeReplicas(buildMembers(memberCount), groupCount, 3) {
+			for _, placed := range placeReplicas(buildMembers(memberCount), groupCount, 3, nil) {
 				leaderCounts[placed[0].ID-1]++
 				for _, member := range placed {
 					replicaCounts[member.ID-1]++
@@ -39,7 +39,7 @@ func TestPlacementIsBalanced(t *testing.T) {
 func TestPlacementSpreadsZonesAndAvoidsSpares(t *testing.T) {
 	members := buildMembers(8, "a", "b", "c")
 	members[6].Spare, members[7].Draining = true, true
-	placement := placeReplicas(members, 16, 3)
+	placement := placeReplicas(members, 16, 3, nil)
 	for group, placed := range placement {
 		zones := map[string]bool{}
 		for _, member := range placed {
@@ -50,14 +50,14 @@ func TestPlacementSpreadsZonesAndAvoidsSpares(t *testing.T) {
 		}
 	}
 	slices.Reverse(members)
-	if reversed := placeReplicas(members, 16, 3); fmt.Sprint(reversed) != fmt.Sprint(placement) {
+	if reversed := placeReplicas(members, 16, 3, nil); fmt.Sprint(reversed) != fmt.Sprint(placement) {
 		t.Errorf("placement depends on the order of members:\n%v\n%v", placement, reversed)
 	}
 }
 
 func TestAddingMemberMovesFewReplicas(t *testing.T) {
 	const groupCount = 64
-	before, after := placeReplicas(buildMembers(6), groupCount, 3), placeReplicas(buildMembers(7), groupCount, 3)
+	before, after := placeReplicas(buildMembers(6), groupCount, 3, nil), placeReplicas(buildMembers(7), groupCount, 3, nil)
 	moveCount := 0
 	for group := range after {
 		for _, member := range after[group] {

@@ -165,7 +165,7 @@ func (d *Disk) Apply(stamp Stamp, writes []Write) {
 // disk makes a node a founding voter, which tells a first start from a wipe.
 func FormatDisk(id NodeID, layout Layout) Disk {
 	var disk Disk
-	for index, placed := range placeReplicas(layout.Members, layout.GroupCount, layout.ReplicaCount) {
+	for index, placed := range placeReplicas(layout.Members, layout.GroupCount, layout.ReplicaCount, nil) {
 		membership := Membership{Version: 1}
 		for _, member := range placed {
 			membership.Replicas = append(membership.Replicas, Replica{ID: newReplicaID(membership.Version, member.ID)})

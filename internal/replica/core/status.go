@@ -20,6 +20,8 @@ type GroupStatus struct {
 	// AtMinimumQuorum is set by a leader that has no voter to spare. If another
 	// voter's host then reboots, the group stops until every replica answers.
 	AtMinimumQuorum bool `json:"at_minimum_quorum"`
+	// CriticalZone is set by a leader if the voters outside that zone are no majority.
+	CriticalZone string `json:"critical_zone,omitempty"`
 	// WaitReason says why this replica cannot take part, or is empty.
 	WaitReason    string   `json:"wait_reason,omitempty"`
 	Voters        []NodeID `json:"voters"`
@@ -65,6 +67,9 @@ func (g *group) getStatus() GroupStatus {
 	status.Role, status.Serving, status.WaitReason = r.getRole(), r.leadership.isServing(), r.getWaitReason()
 	status.WriteFailure = r.leadership.describeWriteFailure()
 	status.AtMinimumQuorum = status.Serving && r.isAtMinimumQuorum(len(status.Voters))
+	if status.Serving {
+		status.CriticalZone = findCriticalZone(status.Voters, g.core.members())
+	}
 	status.Term, status.LastTerm, status.LastIndex = r.state.Term, r.log.lastPosition().Term, r.state.LastIndex
 	status.CommitIndex, status.AppliedIndex, status.SnapshotIndex = r.state.CommitIndex, r.applier.appliedIndex, r.state.Snapshot.Index
 	return status

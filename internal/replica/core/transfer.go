@@ -1,6 +1,8 @@
 package core
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 )
@@ -34,7 +36,9 @@ func (l *leadership) isCaughtUp(follower ReplicaID) bool {
 // getTargetMembers returns the members that should host the group now, in
 // order of preference for leadership.
 func (l *leadership) getTargetMembers() []Member {
-	return substituteFailedMembers(l.group.id, l.core.placement[l.group.id], l.core.members(), l.core.isDead)
+	targets := substituteFailedMembers(l.group.id, l.core.placement[l.group.id], l.core.members(), l.core.isDead)
+	// A substitute comes last, although it may be in a leader zone.
+	return slices.SortedStableFunc(slices.Values(targets), l.core.leaderZones.compareMembers)
 }
 
 // isCatchingUp reports whether node, by its report, is not yet a current voter of
