@@ -44,8 +44,14 @@ type Settings struct {
 	// Brokers tells running services where brokers are that their
 	// configuration files do not list.
 	Brokers []wire.BrokerAddress `json:"brokers"`
+	// LeaderZones lists the zones whose brokers lead the shards and track the titles, the most preferred first.
+	// In a change, nil keeps the current list, and an empty one removes it.
+	LeaderZones []string `json:"leader_zones,omitzero"`
 	Windows
 }
+
+// MaxLeaderZones is the limit on Settings.LeaderZones.
+const MaxLeaderZones = 8
 
 // SettingsRequest is the body of a request that replaces the Settings.
 type SettingsRequest struct {
@@ -110,6 +116,10 @@ func (s *Settings) Validate() error {
 	require(s.HasKey(s.KeyID), "key_id %d is not in public_keys", s.KeyID)
 	require(len(s.Gateways) <= protocol.MaxDirectoryGateways, "gateways has %d addresses, maximum %d", len(s.Gateways), protocol.MaxDirectoryGateways)
 	require(len(s.Brokers) <= wire.MaxBrokers, "brokers has %d entries, maximum %d", len(s.Brokers), wire.MaxBrokers)
+	require(len(s.LeaderZones) <= MaxLeaderZones, "leader_zones has %d zones, maximum %d", len(s.LeaderZones), MaxLeaderZones)
+	for index, zone := range s.LeaderZones {
+		require(zone != "" && !slices.Contains(s.LeaderZones[:index], zone), "leader zone %q is empty or repeated", zone)
+	}
 	for _, address := range s.Gateways {
 		requireAddress("gateway", address)
 	}

@@ -45,6 +45,8 @@ type Status struct {
 	Serving bool           `json:"serving"`
 	Brokers []BrokerStatus `json:"brokers"`
 	Shards  []ShardStatus  `json:"shards"`
+	// LeaderZones is that of the Settings.
+	LeaderZones []string `json:"leader_zones,omitempty"`
 	// Gateways lists the hosts that have registered with any broker.
 	Gateways []registry.Host `json:"gateways,omitempty"`
 }
@@ -98,12 +100,14 @@ type ShardStatus struct {
 	Replicas   []ReplicaStatus `json:"replicas"`
 	// The remaining fields come from the leader.
 	// AtMinimumQuorum reports that one more reboot or failure would stop the shard.
-	AtMinimumQuorum bool   `json:"at_minimum_quorum,omitempty"`
-	LedgerVersion   uint16 `json:"ledger_version"`
-	Generation      uint16 `json:"generation"`
-	Period          uint32 `json:"period"`
-	AccountCount    int    `json:"account_count"`
-	OpenChainCount  int    `json:"open_chain_count"`
+	AtMinimumQuorum bool `json:"at_minimum_quorum,omitempty"`
+	// CriticalZone names a zone whose loss would stop the shard.
+	CriticalZone   string `json:"critical_zone,omitempty"`
+	LedgerVersion  uint16 `json:"ledger_version"`
+	Generation     uint16 `json:"generation"`
+	Period         uint32 `json:"period"`
+	AccountCount   int    `json:"account_count"`
+	OpenChainCount int    `json:"open_chain_count"`
 	// OutboxLength counts the settlement items that are not yet acknowledged.
 	OutboxLength int       `json:"outbox_length"`
 	LostFiles    LostFiles `json:"lost_files,omitzero"`

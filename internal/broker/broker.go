@@ -7,6 +7,7 @@
 //	clusterclock  the time on which the brokers agree
 //	control       the admin API's backend, calls between brokers, and file maintenance
 //	tracker       the matching of viewers
+//	fitness       which brokers lead shards and track titles
 package broker
 
 import (
@@ -24,6 +25,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/logwriter"
 	"github.com/novellastream/chunkpay/internal/base/sys/utilization"
 	"github.com/novellastream/chunkpay/internal/broker/control"
+	"github.com/novellastream/chunkpay/internal/broker/fitness"
 	"github.com/novellastream/chunkpay/internal/broker/pipeline"
 	"github.com/novellastream/chunkpay/internal/broker/settings"
 	"github.com/novellastream/chunkpay/internal/broker/settlement"
@@ -93,6 +95,7 @@ type broker struct {
 	adminVerifier *auth.Verifier
 	settler       *settlement.Settler
 	tracker       *tracker.Service
+	fitness       *fitness.Monitor
 
 	settings *settings.Store
 
@@ -165,8 +168,13 @@ func Run(ctx context.Context, options Options) error {
 	if err := b.startReplicas(options.DataDirectory); err != nil {
 		return explainMismatch(b.cluster, err)
 	}
+	b.fitness = fitness.NewMonitor(fitness.Options{
+		BrokerID: b.id, BatchWindow: b.cluster.Broker.BatchWindow, Logger: b.logger, Settings: b.settings,
+		Pipeline: b.pipeline, Node: b.node,
+	})
 	b.router = router.Connect(b.cluster, b.network, router.Options{
 		HelloFlags: wire.HelloPrivileged, Deliver: b.settler.HandleReplies, MaxQueuedBytes: 4 * router.DefaultMaxQueuedBytes, Logger: b.logger,
+		OnDelayReport: b.fitness.ReceiveReport,
 	})
 	defer b.router.Close()
 	b.settings.Router, b.settler.Router = b.router, b.router
@@ -187,6 +195,7 @@ func Run(ctx context.Context, options Options) error {
 	goroutines.Go(func() { b.settings.Run(serving, b.pipeline.AcceptGateways) })
 	goroutines.Go(func() { b.settler.Run(serving) })
 	goroutines.Go(func() { b.runTracker(serving) })
+	goroutines.Go(func() { b.fitness.Run(serving) })
 	goroutines.Go(func() { b.control.Run(serving) })
 	b.logger.Info("broker started", "address", self.Address, "admin_address", self.AdminAddress, "data", options.DataDirectory)
 
@@ -227,7 +236,7 @@ func newBroker(options Options) (*broker, error) {
 		return nil, err
 	}
 	if b.settings, err = settings.NewStore(settings.Options{
-		Cluster: cluster, BrokerID: b.id, Logger: b.logger, Clock: b.clock, Shards: b.shards, OnChange: func() { b.pipeline.BroadcastMetadata() },
+		Cluster: cluster, BrokerID: b.id, Logger: b.logger, Clock: b.clock, Shards: b.shards, OnChange: b.applySettings,
 	}); err != nil {
 		return nil, err
 	}
@@ -238,6 +247,12 @@ func newBroker(options Options) (*broker, error) {
 	}, b.shards)
 	b.settler = settlement.NewSettler(b.shards, b.pipeline.EnqueueMaintenance, b.logger)
 	return b, nil
+}
+
+// applySettings follows each change of the active settings.
+func (b *broker) applySettings() {
+	b.pipeline.BroadcastMetadata()
+	b.fitness.UpdateRank()
 }
 
 // readTokenClock returns the agreed time or, without one, a time that no local shard has passed.

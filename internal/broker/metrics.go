@@ -18,7 +18,9 @@ func (b *broker) newRegistry() *prometheus.Registry {
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), b.node.Collector(),
 		stateCollector{b},
 	)
-	prometheus.WrapRegistererWithPrefix(metricPrefix, registry).MustRegister(append(b.pipeline.Collectors(), b.control.Collectors()...)...)
+	prefixed := prometheus.WrapRegistererWithPrefix(metricPrefix, registry)
+	prefixed.MustRegister(append(b.pipeline.Collectors(), b.control.Collectors()...)...)
+	prefixed.MustRegister(b.fitness.Collector())
 	mtls.RegisterRenewalGauges(registry, b.cluster.KeyFiles(), keystore.AuthorityName, b.network.Identity.String())
 	return registry
 }

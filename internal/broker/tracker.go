@@ -19,9 +19,9 @@ func newTracker(cluster *config.Cluster) *tracker.Service {
 }
 
 // runTracker offers the tracker once the replicas have caught up. Until then they need the
-// broker's cores, and searches would wait for seconds.
+// broker's cores, and searches would wait for seconds. Its rank also needs the settings.
 func (b *broker) runTracker(ctx context.Context) {
-	for !b.pipeline.IsTrackerOffered() && b.node.IsCatchingUp() {
+	for !b.pipeline.IsTrackerOffered() && (b.node.IsCatchingUp() || b.settings.GetActive() == nil) {
 		if sleep.For(ctx, catchUpPollInterval) != nil {
 			return
 		}

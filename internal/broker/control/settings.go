@@ -61,7 +61,32 @@ func (e *settingsEditor) checkSettingsChange(ctx context.Context, current, next 
 			return failure
 		}
 	}
+	if failure := e.checkLeaderZones(ctx, current, next); failure != nil {
+		return failure
+	}
 	return e.checkKeyChange(ctx, current, next)
+}
+
+// checkLeaderZones refuses to add a zone that no broker has, which is probably a misspelling.
+func (e *settingsEditor) checkLeaderZones(ctx context.Context, current, next *admin.Settings) *protocol.Error {
+	if slices.Equal(current.LeaderZones, next.LeaderZones) {
+		return nil
+	}
+	leader, failure := e.members.readMembers(ctx)
+	if failure != nil {
+		return failure
+	}
+	var zones []string
+	for _, member := range leader.Members {
+		zones = append(zones, member.Zone)
+	}
+	slices.Sort(zones)
+	for _, zone := range next.LeaderZones {
+		if !slices.Contains(zones, zone) {
+			return protocol.Errorf(protocol.CodeInvalidArgument, "no broker is in the leader zone %q; the brokers' zones are %q", zone, slices.Compact(zones))
+		}
+	}
+	return nil
 }
 
 // checkShardsReachable refuses a change that could not be acknowledged, before it takes effect on some of the shards.

@@ -109,7 +109,11 @@ func (r *statusReporter) GetStatus(ctx context.Context) *admin.Status {
 		for index := range answers {
 			answers[index].node.Address = r.network.SelectAddress(answers[index].node)
 		}
-		return buildStatus(answers, members, r.cluster.ShardCount)
+		status := buildStatus(answers, members, r.cluster.ShardCount)
+		if active := r.settings.GetActive(); active != nil {
+			status.LeaderZones = active.LeaderZones
+		}
+		return status
 	})
 }
 
@@ -194,7 +198,7 @@ func buildShardStatus(answers []controlAnswer[description], shard uint16) admin.
 			state := answer.result.Ledgers[shard]
 			status.Serving, status.Leader, status.Generation, status.Period = group.WriteFailure == "", answer.node.ID, state.Generation, state.Period
 			status.AtMinimumQuorum, status.LostFiles = group.AtMinimumQuorum, answer.result.LostFiles[shard]
-			status.WaitReason = group.WriteFailure
+			status.WaitReason, status.CriticalZone = group.WriteFailure, group.CriticalZone
 			status.LedgerVersion = max(state.Version, op.Version1)
 			status.AccountCount, status.OpenChainCount, status.OutboxLength = state.AccountCount, state.OpenChainCount, state.OutboxLength
 		}

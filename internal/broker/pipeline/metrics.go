@@ -1,6 +1,8 @@
 package pipeline
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/novellastream/chunkpay/protocol"
@@ -62,5 +64,10 @@ func addByCode(counter *prometheus.CounterVec, counts *[256]int32) {
 // Collectors returns the metrics of requests. Their names have no prefix.
 func (p *Pipeline) Collectors() []prometheus.Collector {
 	m := p.metrics
-	return []prometheus.Collector{m.acknowledgedRequests, m.failedRequests, m.chains, m.redemptions, m.tokens, m.entries, m.latency}
+	replicationDelay := prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "replication_delay_seconds", Help: "Fastest recent commit of the slowest shard that this broker leads, or 0.",
+	}, func() float64 { return p.delays.measureReplicationDelay(time.Now()).Seconds() })
+	return []prometheus.Collector{
+		m.acknowledgedRequests, m.failedRequests, m.chains, m.redemptions, m.tokens, m.entries, m.latency, replicationDelay,
+	}
 }

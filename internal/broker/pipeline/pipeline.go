@@ -79,6 +79,7 @@ type Options struct {
 type Pipeline struct {
 	Options
 	metrics       *metrics
+	delays        delayMeter
 	shards        []*leaderState
 	maxActiveSize int
 	limits        *accountLimits
@@ -94,6 +95,7 @@ type Pipeline struct {
 	acceptsGateways atomic.Bool
 	// offersTracker is set once the broker has caught up or leads a shard.
 	offersTracker   atomic.Bool
+	trackerRank     atomic.Uint32
 	viewerRequestAt atomic.Int64 // from processStart to the last request of a viewer, or to New
 	connectionMutex sync.Mutex
 	connections     map[*connection]struct{}

@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/broker/settlement"
@@ -50,6 +51,9 @@ type proposal struct {
 	// entry is nil if the proposal has no operation.
 	entry   []byte
 	results ledger.Results
+	// commitTime is the time from submittedAt until the entry was applied.
+	submittedAt time.Time
+	commitTime  time.Duration
 	// code is the outcome of the proposal as a whole.
 	code protocol.Code
 	// done is the method value of handleOutcome.
@@ -146,6 +150,7 @@ func (p *proposal) submit() {
 	switch {
 	case p.entry != nil:
 		owner.metrics.entries.Inc()
+		p.submittedAt = time.Now()
 		owner.Node.Propose(group, replica.Proposal{Data: p.entry, Context: &p.results, Done: p.done})
 	case p.needsReadIndex():
 		owner.Node.Read(group, p.done)
@@ -157,6 +162,7 @@ func (p *proposal) submit() {
 func (p *proposal) needsReadIndex() bool { return len(p.reads) > 0 || p.hasUnconfirmedRefusal }
 
 func (p *proposal) handleOutcome(err error) {
+	p.commitTime = time.Since(p.submittedAt)
 	if p.code = shardstate.ClassifyReplicaError(err); p.code == protocol.CodeOK {
 		p.executeReads()
 	}

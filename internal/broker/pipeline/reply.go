@@ -44,6 +44,9 @@ func (w *worker) queueReplies(p *proposal) {
 			w.recipients = append(w.recipients, batch.connection)
 		}
 	}
+	if p.entry != nil && p.code == protocol.CodeOK {
+		w.pipeline.delays.recordEntry(p, now)
+	}
 	if len(p.batches) > 0 {
 		w.pipeline.metrics.latency.Observe(now.Sub(p.batches[0].arrival).Seconds())
 	}

@@ -20,6 +20,7 @@ func (p *Pipeline) OfferTracker() {
 func (c *connection) openTracker() {
 	if c.requestsTracker && c.pipeline.offersTracker.Load() && c.trackerSession.Load() == nil {
 		c.trackerSession.Store(c.pipeline.Tracker.Connect(trackerConnection{c}))
+		c.sendTrackerRank()
 		payload := binary.LittleEndian.AppendUint16(nil, c.pipeline.BrokerID)
 		if c.acceptsExtensions {
 			payload = append(payload, wire.TrackerAcceptsExtensions)

@@ -50,6 +50,7 @@ func (s *Store) storeChange(ctx context.Context, request admin.SettingsRequest, 
 			return nil, protocol.Errorf(protocol.CodeConflict, "another attempt of this call was refused; a new call needs a new %s", admin.HeaderCallID)
 		}
 		settings.Windows = settings.FillFrom(current.Windows)
+		settings.LeaderZones = selectLeaderZones(request.LeaderZones, current.LeaderZones)
 		settings.RolloutSetAtMillis = max(settings.RolloutSetAtMillis, current.RolloutSetAtMillis)
 		if bytes.Equal(encodeSettings(current.Settings), encodeSettings(settings)) {
 			return current, nil // An earlier attempt has made this change.
@@ -84,6 +85,17 @@ func (s *Store) storeChange(ctx context.Context, request admin.SettingsRequest, 
 	}
 }
 
+// selectLeaderZones returns the list to store, which is nil if it is empty. A client of release 0.5 sends none.
+func selectLeaderZones(requested, current []string) []string {
+	switch {
+	case requested == nil:
+		return current
+	case len(requested) == 0:
+		return nil
+	}
+	return requested
+}
+
 // appendChangeID returns the last maxChangeIDCount of ids and id, which may be empty.
 func appendChangeID(ids []string, id string) []string {
 	if id == "" {
@@ -99,6 +111,10 @@ func (s *Store) buildNextSettings(current *Active, settings *admin.Settings, ord
 	}
 	if settings.Revision != current.Revision+1 {
 		return nil, protocol.Errorf(protocol.CodeConflict, "settings are at revision %d, not %d", current.Revision, settings.Revision-1)
+	}
+	// A broker of release 0.5 would take leadership back, and drop the zones at its next change of the record.
+	if len(settings.LeaderZones) > 0 && !current.HasCopies {
+		return nil, protocol.Errorf(protocol.CodeConflict, "leader_zones can be set only once every broker is upgraded")
 	}
 	if limit := s.Clock.Now().Add(admin.MaxRolloutTimeLead).UnixMilli(); settings.RolloutSetAtMillis > max(limit, current.RolloutSetAtMillis+1) {
 		return nil, protocol.Errorf(protocol.CodeInvalidArgument, "rollout_set_at_ms is %d, expected at most %d", settings.RolloutSetAtMillis, limit)

@@ -39,6 +39,7 @@ type fakeChannel struct {
 func (c *fakeChannel) BrokerID() uint16          { return c.brokerID }
 func (c *fakeChannel) Send(items []byte, _ bool) { c.items = append(c.items, items...) }
 func (c *fakeChannel) AcceptsExtensions() bool   { return !c.isReleased }
+func (c *fakeChannel) Rank() uint8               { return 0 }
 func (c *fakeChannel) IsCongested() bool         { return c.congested }
 func (c *fakeChannel) Flush()                    {}
 func (c *fakeChannel) Close()                    { c.gateway.t.Error("the tracker closed a connection") }

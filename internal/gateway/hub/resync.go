@@ -3,6 +3,7 @@ package hub
 import (
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/rpc/router"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -22,13 +23,14 @@ const (
 // trackerChange is the addition or removal of one broker's tracker.
 type trackerChange struct {
 	brokerID uint16
+	rank     uint8
 	// searchableAt is when the titles that have moved are expected to have uploaders.
 	searchableAt time.Duration
 }
 
-// startResync moves the viewers whose title has another tracker after a change of that of brokerID.
-func (r *swarmRegistrar) startResync(brokerID uint16) {
-	r.hub.searches.lastTrackerChange = trackerChange{brokerID, r.hub.now + earlyResyncDuration}
+// startResync moves the viewers whose title has another tracker after the addition or removal of changed.
+func (r *swarmRegistrar) startResync(changed router.Tracker) {
+	r.hub.searches.lastTrackerChange = trackerChange{changed.BrokerID(), changed.Rank(), r.hub.now + earlyResyncDuration}
 	var early, late []protocol.PeerID
 	earlyCounts := make(map[string]int)
 	for _, v := range r.hub.viewers.slots {

@@ -88,7 +88,9 @@ func (s *searcher) postponeFirstSearch(v *viewer, tracker *trackerclient.Link, s
 	if reply.Decode(&peers) != nil || slices.ContainsFunc(peers.Candidates, holdsNext) {
 		return false
 	}
-	if title := []byte(v.membership.Announce.Title); trackerclient.ComputeScore(title, change.brokerID) < trackerclient.ComputeScore(title, tracker.BrokerID()) {
+	title := []byte(v.membership.Announce.Title)
+	hasLowerScore := trackerclient.ComputeScore(title, change.brokerID) < trackerclient.ComputeScore(title, tracker.BrokerID())
+	if hasLowerScore && change.rank == tracker.Rank() {
 		return false // The title has not moved.
 	}
 	// The search stays pending, which limits the timers of one viewer.

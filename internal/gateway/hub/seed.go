@@ -35,7 +35,7 @@ func (s *searcher) handleFindSeedRange(v *viewer, message protocol.RawMessage) *
 	if !v.peersEnabled {
 		return protocol.NewError(protocol.CodeDisabled)
 	}
-	trackers := slices.Clone(s.hub.trackers.Links)
+	trackers := slices.Clone(s.hub.trackers.Preferred)
 	rand.Shuffle(len(trackers), func(i, j int) { trackers[i], trackers[j] = trackers[j], trackers[i] })
 	request := protocol.AppendMessage(nil, message.RequestID(), &wire.SeedOffer{FindSeedRange: offer, Account: v.account.ID})
 	return s.queryNextSeedTracker(v, &seedSearch{request, trackers[:min(len(trackers), maxSeedTrackers)]})

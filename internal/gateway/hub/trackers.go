@@ -13,7 +13,7 @@ import (
 func (h *Hub) AddTracker(tracker router.Tracker) {
 	h.Update(func() {
 		h.trackers.AddLink(tracker, h.viewers.route)
-		h.swarms.startResync(tracker.BrokerID())
+		h.swarms.startResync(tracker)
 	})
 }
 
@@ -21,7 +21,7 @@ func (h *Hub) AddTracker(tracker router.Tracker) {
 func (h *Hub) RemoveTracker(tracker router.Tracker) {
 	h.Update(func() {
 		link := h.trackers.RemoveLink(tracker)
-		h.swarms.startResync(tracker.BrokerID())
+		h.swarms.startResync(tracker)
 		for link.HasRequests() {
 			switch v, request := h.searches.completeRequest(link); {
 			case v == nil:

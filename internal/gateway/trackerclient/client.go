@@ -17,6 +17,8 @@ import (
 type Client struct {
 	// Links must not be modified by callers.
 	Links []*Link
+	// Preferred holds the Links of the lowest rank, which have all titles. Callers must not modify it.
+	Preferred []*Link
 	// epoch increases when Links changes.
 	epoch uint32
 	// instance tells this process from another that has drawn the same route.
@@ -33,8 +35,7 @@ func (c *Client) GetEpoch() uint32 { return c.epoch }
 
 // AddLink makes tracker available, and registers route with it.
 func (c *Client) AddLink(tracker router.Tracker, route wire.Route) {
-	c.epoch++
-	c.Links = append(c.Links, &Link{Tracker: tracker})
+	c.setLinks(append(c.Links, &Link{Tracker: tracker}))
 	c.RegisterRoute(tracker, route)
 }
 
@@ -45,11 +46,22 @@ func (c *Client) RegisterRoute(tracker router.Tracker, route wire.Route) {
 
 // RemoveLink makes tracker unavailable. The caller must answer the requests of the returned link.
 func (c *Client) RemoveLink(tracker router.Tracker) *Link {
-	c.epoch++
 	link := c.FindLink(tracker)
 	link.Removed = true
-	c.Links = slices.DeleteFunc(c.Links, func(other *Link) bool { return other == link })
+	c.setLinks(slices.DeleteFunc(c.Links, func(other *Link) bool { return other == link }))
 	return link
+}
+
+func (c *Client) setLinks(links []*Link) {
+	c.epoch++
+	c.Links, c.Preferred = links, nil
+	for _, link := range links {
+		if len(c.Preferred) == 0 || link.Rank() < c.Preferred[0].Rank() {
+			c.Preferred = []*Link{link}
+		} else if link.Rank() == c.Preferred[0].Rank() {
+			c.Preferred = append(c.Preferred, link)
+		}
+	}
 }
 
 // FindLink returns the link of tracker, which must be available.
@@ -62,12 +74,12 @@ func ComputeScore(key []byte, brokerID uint16) uint64 {
 	return xxh3.HashSeed(key, uint64(brokerID))
 }
 
-// SelectTracker returns the tracker of key by rendezvous hashing, or nil if none is
+// SelectTracker returns the tracker of key by rendezvous hashing over Preferred, or nil if none is
 // available. Gateways that reach the same brokers agree, and the loss of a broker moves
 // only its own keys.
 func (c *Client) SelectTracker(key []byte) (selected *Link) {
 	var bestScore uint64
-	for _, candidate := range c.Links {
+	for _, candidate := range c.Preferred {
 		if score := ComputeScore(key, candidate.BrokerID()); selected == nil || score > bestScore {
 			selected, bestScore = candidate, score
 		}

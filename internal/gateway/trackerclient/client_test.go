@@ -2,6 +2,8 @@ package trackerclient
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
@@ -13,12 +15,14 @@ import (
 // fakeTracker records the type of the last message that it receives.
 type fakeTracker struct {
 	brokerID uint16
+	rank     uint8
 	lastType protocol.Type
 }
 
 func (f *fakeTracker) BrokerID() uint16        { return f.brokerID }
 func (f *fakeTracker) AcceptsExtensions() bool { return true }
 
+func (f *fakeTracker) Rank() uint8       { return f.rank }
 func (f *fakeTracker) IsCongested() bool { return false }
 
 func (f *fakeTracker) Send(item []byte, _ bool) {
@@ -48,4 +52,24 @@ func TestNewTrackerTakesOnlyItsOwnTitlesAndReturnsThem(t *testing.T) {
 	if movedCount < 30 || movedCount > 70 {
 		t.Errorf("%d of 100 titles moved, expected 30 to 70", movedCount)
 	}
+}
+
+func TestTitlesUseOnlyTheAvailableTrackersOfTheLowestRank(t *testing.T) {
+	client := New()
+	trackers := []*fakeTracker{{brokerID: 1, rank: 2}, {brokerID: 2}, {brokerID: 3, rank: 1}, {brokerID: 4}}
+	for _, tracker := range trackers {
+		client.AddLink(tracker, 0)
+	}
+	for _, step := range []struct {
+		expectedIDs  string
+		removedIndex int
+	}{{"[2 4]", 1}, {"[4]", 3}, {"[3]", 2}, {"[1]", 0}} {
+		usedIDs := map[uint16]bool{}
+		for number := range 100 {
+			usedIDs[client.SelectTitleTracker(fmt.Sprint("title-", number)).BrokerID()] = true
+		}
+		testutil.RequireEqual(t, "brokers with titles", fmt.Sprint(slices.Sorted(maps.Keys(usedIDs))), step.expectedIDs)
+		client.RemoveLink(trackers[step.removedIndex])
+	}
+	testutil.RequireEqual(t, "tracker without links", client.SelectTitleTracker("title"), nil)
 }

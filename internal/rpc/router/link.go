@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/retry"
@@ -30,6 +31,8 @@ type link struct {
 	cancel context.CancelFunc
 	// writeSignal tells the writer that output is not empty.
 	writeSignal chan struct{}
+	// trackerRank is that of the last wire.PacketTrackerRank on the current connection, or 0.
+	trackerRank atomic.Uint32
 
 	// Router.mutex guards the remaining fields.
 
@@ -217,6 +220,7 @@ func (l *link) removeInFlightLocked(removed []*batch, matches func(*batch) bool)
 func (l *link) readPackets(reader io.Reader) error {
 	var buffer []byte
 	var tracker *trackerChannel
+	l.trackerRank.Store(0)
 	defer func() {
 		if tracker != nil {
 			tracker.close()
@@ -233,6 +237,10 @@ func (l *link) readPackets(reader io.Reader) error {
 		switch kind {
 		case wire.PacketTrackerReady, wire.PacketTracker:
 			tracker, err = l.handleTrackerPacket(tracker, kind, payload)
+		case wire.PacketTrackerRank:
+			err = l.handleTrackerRank(tracker, payload)
+		case wire.PacketDelayReport:
+			err = l.handleDelayReport(payload)
 		case wire.PacketReplies:
 			err = l.handleReplies(payload)
 		case wire.PacketLeadership:

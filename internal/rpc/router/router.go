@@ -44,6 +44,8 @@ type Options struct {
 	Deliver func(replies []Reply)
 	// OnMetadata, if set, receives each newer revision of the metadata, in order. See findCurrentLocked for the one exception.
 	OnMetadata func(*wire.Metadata)
+	// OnDelayReport, if set, receives the reports of the brokers. It must not block.
+	OnDelayReport func(wire.DelayReport)
 	// HelloFlags are sent in the hello of each connection, such as wire.HelloPrivileged.
 	HelloFlags byte
 	// Trackers, if set, receives the tracker of each broker.

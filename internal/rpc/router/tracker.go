@@ -26,6 +26,8 @@ const (
 type Tracker interface {
 	// BrokerID returns the same value for a broker in every process.
 	BrokerID() uint16
+	// Rank is lower for a tracker that should be preferred. It is constant between AddTracker and RemoveTracker.
+	Rank() uint8
 	// AcceptsExtensions reports whether an item may have an extension.
 	AcceptsExtensions() bool
 	// Send copies complete items, which are lost if the tracker becomes unavailable. They

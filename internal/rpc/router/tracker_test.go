@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -107,5 +108,19 @@ func TestOnlyUrgentItemsLeaveBeforeTheWindow(t *testing.T) {
 		requireEcho("ab")
 		time.Sleep(time.Hour)
 		requireEcho("abc")
+	})
+}
+
+func TestTrackerWithANewRankIsAddedAgain(t *testing.T) {
+	handler := new(fakeTrackerHandler)
+	runWithRouter(t, Options{Trackers: handler}, func(f *fixture) {
+		for _, broker := range []*fakeBroker{f.first, f.second} {
+			broker.update(func() { broker.sendLocked(wire.AppendPacket(nil, wire.PacketTrackerRank, []byte{7})) })
+			trackers, _ := handler.readAfter(0)
+			testutil.RequireEqual(f, "rank of the tracker that was added last", trackers[1].Rank(), 7)
+		}
+		f.first.update(func() { f.first.connection.Close() })
+		trackers, _ := handler.readAfter(time.Second)
+		testutil.RequireEqual(f, "rank on a new connection", trackers[1].Rank(), 0)
 	})
 }
