@@ -22,6 +22,20 @@ groups:
         annotations:
           summary: One more reboot of a broker would stop a shard.
           runbook: docs/what-do-i-do-when.md#shardatminimumquorum
+      - alert: ZoneLossWouldStopShard
+        expr: max(chunkpay_replica_depends_on_one_zone) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: The loss of one zone would stop a shard.
+          runbook: docs/what-do-i-do-when.md#zonelosswouldstopshard
+      - alert: BrokerShortOfCPU
+        expr: avg_over_time(chunkpay_broker_short_of_cpu[10m]) > 0.25
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A broker is short of CPU, so the others have its shards and titles.
+          runbook: docs/what-do-i-do-when.md#brokershortofcpu
       - alert: LedgerSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(chunkpay_broker_entry_latency_seconds_bucket[5m]))) > 0.25
         for: 5m

@@ -143,6 +143,30 @@ tests:
               runbook: docs/what-do-i-do-when.md#shardatminimumquorum
   - interval: 1m
     input_series:
+      - {series: 'chunkpay_replica_depends_on_one_zone{group="0"}', values: 0x5 1 0x10 1x20}
+    alert_rule_test:
+      - {eval_time: 15m, alertname: ZoneLossWouldStopShard}
+      - eval_time: 35m
+        alertname: ZoneLossWouldStopShard
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: The loss of one zone would stop a shard.
+              runbook: docs/what-do-i-do-when.md#zonelosswouldstopshard
+  - interval: 1m
+    input_series:
+      - {series: 'chunkpay_broker_short_of_cpu', values: 0x5 1 0x10 1x20}
+    alert_rule_test:
+      - {eval_time: 15m, alertname: BrokerShortOfCPU}
+      - eval_time: 35m
+        alertname: BrokerShortOfCPU
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: A broker is short of CPU, so the others have its shards and titles.
+              runbook: docs/what-do-i-do-when.md#brokershortofcpu
+  - interval: 1m
+    input_series:
       - {series: 'chunkpay_archive_gaps{kind="history"}', values: 2x30 3x30}
     alert_rule_test:
       - {eval_time: 30m, alertname: HistoryIncomplete}

@@ -34,7 +34,7 @@ func newBrokerCommand() *cobra.Command {
 	}
 	command.Flags().Uint16Var(&options.ID, "id", 1, "ID of the broker in chunkpay.toml")
 	command.Flags().StringVar(&options.DataDirectory, "data", "", "data `directory` (default: data/broker-ID in the cluster directory)")
-	command.AddCommand(newBrokerAddCommand(), newBrokerDrainCommand(), newBrokerRemoveCommand())
+	command.AddCommand(newBrokerAddCommand(), newBrokerSetZoneCommand(), newBrokerDrainCommand(), newBrokerRemoveCommand())
 	command.AddCommand(newRemovedCommand("override", "Stop the brokers, import the surviving disks with `chunkpay backup --from-disk`, "+
 		"and run `chunkpay restore`. See docs/backup-and-restore.md."))
 	return command

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"strconv"
@@ -21,7 +22,7 @@ func init() { registerCommand(newInitCommand) }
 
 func newInitCommand() *cobra.Command {
 	settings := config.NewCluster()
-	var brokerHosts, gatewayHosts []string
+	var brokerEntries, gatewayHosts []string
 	var listenHost, stunHost, productionDirectory string
 	command := &cobra.Command{
 		Use:     "init",
@@ -30,9 +31,10 @@ func newInitCommand() *cobra.Command {
 		Long: "Create a cluster's configuration, keys and certificates, and format each broker's disk directory.\n\n" +
 			"With --pool, any number of gateway hosts serve one public address, and none needs to be listed.\n" +
 			"On each host, brokers take ports from 7100 and listed gateways from 7200, two for each process.\n" +
-			"Repeat a host to run several processes on it. Brokers on one host share a failure zone.",
+			"Repeat a host to run several processes on it.\n" +
+			"Give each broker its failure zone as HOST@ZONE. Without zones, each host counts as one.",
 		Example: "  chunkpay init\n" +
-			"  chunkpay init --dir prod --brokers db1,db2,db3,db4 --pool peers.example.com:443 --stun stun.example.com\n" +
+			"  chunkpay init --dir prod --brokers db1@a,db2@b,db3@c,db4@a,db5@b,db6@c --pool peers.example.com:443 --stun stun.example.com\n" +
 			"  chunkpay init --dir drill --drill-of prod",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -42,17 +44,20 @@ func newInitCommand() *cobra.Command {
 			if settings.GatewayPool.Address != "" && !command.Flags().Changed("gateways") {
 				gatewayHosts = nil
 			}
-			for name, hosts := range map[string][]string{"brokers": brokerHosts, "gateways": gatewayHosts, "listen-host": {listenHost}} {
-				for _, host := range hosts {
-					if err := config.ValidateHost(host); err != nil {
-						return fmt.Errorf("--%s: %w; init assigns the ports, which you can change in %s", name, err, config.FileName)
-					}
-				}
+			brokerHosts, zones, err := splitBrokerZones(brokerEntries)
+			if err != nil {
+				return fmt.Errorf("--brokers: %w", err)
+			}
+			if err := errors.Join(
+				validateHostFlag("brokers", brokerHosts...), validateHostFlag("gateways", gatewayHosts...),
+				validateOptionalHostFlags(listenHost, stunHost, settings),
+			); err != nil {
+				return err
 			}
 			settings.Brokers = assignPorts(brokerHosts, firstBrokerPort, listenHost)
 			settings.Gateways = assignPorts(gatewayHosts, firstGatewayPort, listenHost)
-			for index, host := range brokerHosts {
-				settings.Brokers[index].Zone = host
+			for index, zone := range zones {
+				settings.Brokers[index].Zone = zone
 			}
 			if listenHost != "" {
 				settings.Origin.Listen = config.Node{Address: settings.Origin.Address, ListenHost: listenHost}.ListenAddress()
@@ -67,6 +72,7 @@ func newInitCommand() *cobra.Command {
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Created %s: %d brokers, %s, %d shards of %d replicas.\n",
 				settings.ResolvePath(config.FileName), len(brokerHosts), gateways, settings.ShardCount, settings.ReplicaCount)
+			fmt.Fprint(command.OutOrStdout(), describeZones(settings))
 			if addresses := settings.STUN.ListAddresses(); addresses != nil {
 				fmt.Fprintf(command.OutOrStdout(), "Viewers expect `chunkpay stun` at the UDP addresses %s and %s.\n", addresses[0], addresses[1])
 			}
@@ -74,7 +80,7 @@ func newInitCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
-	flags.StringSliceVar(&brokerHosts, "brokers", []string{"127.0.0.1", "127.0.0.1", "127.0.0.1"}, "host of each broker")
+	flags.StringSliceVar(&brokerEntries, "brokers", []string{"127.0.0.1", "127.0.0.1", "127.0.0.1"}, "`host[@zone]` of each broker")
 	flags.StringSliceVar(&gatewayHosts, "gateways", []string{"127.0.0.1", "127.0.0.1"}, "host of each listed gateway")
 	flags.StringVar(&settings.GatewayPool.Address, "pool", "", "`host:port` at which viewers reach the gateway pool")
 	flags.StringVar(&settings.Origin.Address, "origin", "127.0.0.1:7080", "address of the bundled origin")
@@ -116,4 +122,30 @@ func assignPorts(hosts []string, firstPort int, listenHost string) []config.Node
 		}
 	}
 	return nodes
+}
+
+func validateHostFlag(name string, hosts ...string) error {
+	for _, host := range hosts {
+		if err := config.ValidateHost(host); err != nil {
+			return fmt.Errorf("--%s: %w; init assigns the ports, which you can change in %s", name, err, config.FileName)
+		}
+		if err := config.ValidateNewHost(host); err != nil {
+			return fmt.Errorf("--%s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+func validateOptionalHostFlags(listenHost, stunHost string, settings *config.Cluster) error {
+	for name, host := range map[string]string{"listen-host": listenHost, "stun": stunHost} {
+		if err := validateHostFlag(name, host); host != "" && err != nil {
+			return err
+		}
+	}
+	for name, address := range map[string]string{"pool": settings.GatewayPool.Address, "origin": settings.Origin.Address} {
+		if err := validateAddressHost(address); err != nil {
+			return fmt.Errorf("--%s: %w", name, err)
+		}
+	}
+	return nil
 }

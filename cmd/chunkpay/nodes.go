@@ -1,7 +1,9 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -66,6 +68,9 @@ func newBrokerAddCommand() *cobra.Command {
 	spare := command.Flags().Bool("spare", false, "host replicas only while too few other brokers are available")
 	return configureNodeCommand(command, func(client *adminclient.Client, settings *config.Cluster, id uint16) (string, error) {
 		node.ID = id
+		if err := errors.Join(validateAddedNode(node), checkZoneIsGiven(settings, node)); err != nil {
+			return "", err
+		}
 		if err := authority.AddNode(settings, config.RoleBroker, node); err != nil {
 			return "", err
 		}
@@ -136,6 +141,9 @@ func newGatewayAddCommand() *cobra.Command {
 	addAddressFlags(command, &node)
 	return configureNodeCommand(command, func(client *adminclient.Client, settings *config.Cluster, id uint16) (string, error) {
 		node.ID = id
+		if err := validateAddedNode(node); err != nil {
+			return "", err
+		}
 		if err := authority.AddNode(settings, config.RoleGateway, node); err != nil {
 			return "", err
 		}
@@ -192,7 +200,7 @@ func newGatewayPoolCommand() *cobra.Command {
 		}
 		previous, address := settings.GatewayPool.Address, arguments[0]
 		settings.GatewayPool.Address = address
-		if err := settings.Validate(); err != nil {
+		if err := cmp.Or(settings.Validate(), validateAddressHost(address)); err != nil {
 			return err
 		}
 		if err := authority.EnsureNodeCertificate(settings, config.PoolIdentity); err != nil {

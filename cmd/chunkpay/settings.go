@@ -23,12 +23,13 @@ func newSettingsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "settings",
 		GroupID: groupCluster,
-		Short:   "Show or change prices, windows, the rollout and the gateway directory",
+		Short:   "Show or change prices, windows, the rollout and the leader zones",
 		Long: "Show or change the replicated settings. A change of prices or windows succeeds once every shard has it.\n" +
 			"Open chains keep their price, fee and windows. Amounts are in micro-credits.\n\n" +
 			"With the admin key, --rollout also lowers the rollout while the ledger is down.",
-		Example: "  chunkpay settings\n  chunkpay settings --price 120 --fee 12\n  chunkpay settings --rollout 25",
-		Args:    cobra.NoArgs,
+		Example: "  chunkpay settings\n  chunkpay settings --price 120 --fee 12\n  chunkpay settings --rollout 25\n" +
+			"  chunkpay settings --leader-zones a,b",
+		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
 	price, fee := flags.Uint32("price", 0, "price of one token"), flags.Uint32("fee", 0, "part of the price that the uploader does not receive")
@@ -39,6 +40,7 @@ func newSettingsCommand() *cobra.Command {
 	spendWindow := flags.Duration("spend-window", 0, "time in which a chain can pay for chunks")
 	redemptionWindow := flags.Duration("redemption-window", 0, "further time in which its tokens can be redeemed")
 	epochLength := flags.Duration("epoch-length", 0, "interval in which the chains that are sealed together are opened")
+	leaderZones := flags.StringSlice("leader-zones", nil, "`zones` whose brokers lead shards and track titles, best first, or \"none\"")
 	command.MarkFlagsMutuallyExclusive("force", "rollout")
 	// In the API, 0 keeps the current value.
 	convertWindow := func(window *time.Duration) uint32 { return max(1, admin.NewWindows(*window, 0, 0).SpendWindowSeconds) }
@@ -49,6 +51,7 @@ func newSettingsCommand() *cobra.Command {
 		"spend-window":      func(s *admin.Settings) { s.SpendWindowSeconds = convertWindow(spendWindow) },
 		"redemption-window": func(s *admin.Settings) { s.RedemptionWindowSeconds = convertWindow(redemptionWindow) },
 		"epoch-length":      func(s *admin.Settings) { s.EpochLengthSeconds = convertWindow(epochLength) },
+		"leader-zones":      func(s *admin.Settings) { s.LeaderZones = parseLeaderZones(*leaderZones) },
 		"retire-key":        func(s *admin.Settings) { s.RemoveKey(*retiredKey) },
 	}
 	return configureAdminCommand(command, func(client *adminclient.Client, _ []string) (err error) {
@@ -128,6 +131,9 @@ func printSettings(output io.Writer, settings *admin.Settings) {
 	spendWindow, redemptionWindow, epochLength := settings.GetDurations()
 	fmt.Fprintf(output, "windows        spend %v, redemption %v, epoch %v\n", spendWindow, redemptionWindow, epochLength)
 	fmt.Fprintf(output, "signing key    %d of %v\ngateways       %s\n", settings.KeyID, keyIDs, strings.Join(settings.Gateways, " "))
+	if len(settings.LeaderZones) > 0 {
+		fmt.Fprintf(output, "leader zones   %s\n", strings.Join(settings.LeaderZones, ","))
+	}
 	if settings.IsPending {
 		fmt.Fprintln(output, "pending        a shard may still use earlier prices, windows or an earlier signing key")
 	}

@@ -655,6 +655,7 @@ components:
         serving: {type: boolean}
         brokers: {type: array, items: {$ref: '#/components/schemas/BrokerStatus'}}
         shards: {type: array, items: {$ref: '#/components/schemas/ShardStatus'}}
+        leader_zones: {type: array, items: {type: string}}
         gateways:
           type: array
           description: The gateway hosts that a broker has heard within the last hour.
@@ -699,6 +700,7 @@ components:
         wait_reason: {type: string}
         replicas: {type: array, items: {$ref: '#/components/schemas/ReplicaStatus'}}
         at_minimum_quorum: {type: boolean, description: One more reboot or failure would stop the shard.}
+        critical_zone: {type: string, description: A zone whose loss would stop the shard.}
         generation: {type: integer, format: int64}
         ledger_version: {type: integer, format: int64, description: 5 once every broker runs release 0.6.}
         period: {type: integer, format: int64}
@@ -808,6 +810,11 @@ components:
         pending: {type: boolean, description: 'Present while a shard may still use earlier prices, windows or an earlier signing key. A change ignores it.'}
         gateways: {type: array, items: {type: string}}
         brokers: {type: array, items: {$ref: '#/components/schemas/BrokerAddress'}}
+        leader_zones:
+          type: array
+          items: {type: string}
+          maxItems: 8
+          description: The zones whose brokers lead shards and track titles, best first. If omitted, it stays unchanged. An empty list removes it.
         spend_window_s: {type: integer, format: int64, description: 'At least 300. If omitted, it stays unchanged, like the next two.'}
         redemption_window_s: {type: integer, format: int64, description: At least 3600.}
         epoch_length_s: {type: integer, format: int64}

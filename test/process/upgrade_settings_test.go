@@ -2,17 +2,20 @@ package process_test
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"sync/atomic"
 	"testing"
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // welcomedDevice is a device with the last Welcome of its connection, which is nil while it has none.
@@ -83,6 +86,14 @@ func TestPricesFreezesAndTheKillSwitchWorkThroughoutAnUpgrade(t *testing.T) {
 	h.runUnderTraffic(func() {
 		for index, node := range slices.Concat(h.ListRole(config.RoleGateway), h.ListRole(config.RoleBroker)) {
 			h.setFrozen(viewers, true)
+			if node == cluster.Broker(3) {
+				settings := admin.SettingsRequest{Settings: *testutil.Must(h.admin.GetSettings(h.ctx))}
+				settings.LeaderZones = []string{"a"}
+				upgraded := h.connectToBroker(1)
+				upgraded.RetryTimeout = 0
+				_, err := adminclient.Call[admin.Settings](h.ctx, upgraded, http.MethodPut, admin.PathSettings, settings)
+				requireCode(t, err, protocol.CodeConflict)
+			}
 			h.restartInTurn(current, []config.Identity{node})
 			waitForViewers(false)
 			h.setFrozen(viewers, false)

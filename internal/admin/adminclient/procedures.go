@@ -20,6 +20,11 @@ const pollInterval = 250 * time.Millisecond
 
 // SetDraining starts or cancels the draining of a broker, and keeps its other settings.
 func (c *Client) SetDraining(ctx context.Context, id uint16, draining bool) error {
+	return c.UpdateMember(ctx, id, func(member *admin.Member) { member.Draining = draining })
+}
+
+// UpdateMember applies change to the current settings of a broker.
+func (c *Client) UpdateMember(ctx context.Context, id uint16, change func(*admin.Member)) error {
 	status, err := c.GetBestStatus(ctx)
 	if err != nil {
 		return err
@@ -31,7 +36,7 @@ func (c *Client) SetDraining(ctx context.Context, id uint16, draining bool) erro
 	if err != nil {
 		return err
 	}
-	broker.Draining = draining
+	change(&broker.Member)
 	return c.SetBroker(ctx, id, admin.BrokerChange{Member: broker.Member})
 }
 

@@ -48,6 +48,7 @@ func (r *Report) evaluateCluster(o *observation, audit *auditOutcome) {
 		r.Status = *o.status
 		r.evaluateBrokers(o)
 		r.evaluateShards()
+		r.evaluateZones()
 		r.reportLostFiles(o.acceptsLostHistory)
 	}
 	r.evaluateGateways(o)
@@ -195,6 +196,12 @@ func (r *Report) evaluateRates() {
 	switch {
 	case !r.Serving:
 		// The outage explains latency and refusals.
+	case r.Rates.isSlowFromReplication():
+		r.addProblem(Warning,
+			fmt.Sprintf("Requests are slow because of replication delay: each write waits %.0f ms for a majority of its replicas.",
+				1000*r.Rates.ReplicationDelaySeconds), "",
+			"Keep leaders beside the gateways and near a second zone, with `chunkpay settings --leader-zones`. "+
+				"If that zone is down, bring it back.")
 	case isSlow(r.Rates.LedgerLatencyP99Seconds):
 		r.addProblem(Warning, "The ledger is slow: its p99 latency is above 250 ms.", "", "If it lasts, "+slowAdvice)
 	case isSlow(r.Rates.LatencyP99Seconds):

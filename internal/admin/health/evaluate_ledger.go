@@ -125,7 +125,7 @@ func (r *Report) findWaitReason(brokerID uint16) string {
 // evaluateBrokers combines the status, which is one broker's view of the others, with their own answers.
 func (r *Report) evaluateBrokers(o *observation) {
 	var unreachable, cutOff, waiting, unready, stalled, undated failures
-	unchecked := failures{isAdvisory: true}
+	unchecked, yielding := failures{isAdvisory: true}, failures{isAdvisory: true}
 	for _, broker := range r.Brokers {
 		name := config.Identity{Role: config.RoleBroker, ID: broker.ID}.String()
 		level, state := OK, fmt.Sprintf("%s, leads %d of its %s", broker.DescribeState(), broker.LeaderCount, formatCount(broker.ReplicaCount, "shard"))
@@ -134,6 +134,8 @@ func (r *Report) evaluateBrokers(o *observation) {
 		if index := slices.IndexFunc(o.brokers, func(p *probe) bool { return p.name == name }); index >= 0 {
 			own, isProbed = o.brokers[index], true
 		}
+		state += describePlacement(broker, own)
+		shortOfCPU, _ := own.metrics.sumValues("chunkpay_broker_short_of_cpu")
 		reason, viewErr := r.findWaitReason(broker.ID), o.viewFailures[own.address]
 		switch {
 		case !broker.Reachable && isProbed && own.err == nil && viewErr == nil:
@@ -158,12 +160,20 @@ func (r *Report) evaluateBrokers(o *observation) {
 			level, state = Warning, "its admin API fails"
 			stalled.add(name, viewErr.Error())
 		}
+		if shortOfCPU > 0 {
+			yielding.add(name, "its work waited at least three times as long as that of the others")
+			if level == OK {
+				level, state = Warning, state+", short of CPU"
+			}
+		}
 		r.addComponent(config.RoleBroker, name, broker.Address, level, state)
 	}
 	unreachable.report(r, Warning, "No answer from %s.", "Read its log and restart it, with its own disk if that has survived. It catches up by itself.")
 	cutOff.report(r, Warning, "Running, but cut off from other brokers: %s.", "Repair the network between the brokers, and check their certificates and clocks. Restart none of them.")
 	undated.report(r, Critical, "The brokers do not agree on the time with %s.", "Correct the clocks of the brokers' hosts.")
 	waiting.report(r, Warning, "Replicas are waiting on %s.", "A replica that catches up needs only time. Free a full disk, and replace a stalled one.")
+	yielding.report(r, Warning, "Short of CPU, so other brokers have its shards and titles: %s.",
+		"Check its host for steal time, a CPU limit and other processes. It takes them back by itself.")
 	unready.report(r, Warning, "Not ready: %s.", "If it lasts, remove the cause below. Until then, do not stop another broker.")
 	stalled.report(r, Warning, "The admin API of %s fails.", "Read its log. Commands use the other brokers, but a billing system with only its address cannot.")
 	unchecked.report(r, Warning, "The admin address of %s does not answer from here.", "The other brokers reach it. Check its admin_address, and the network to that port.")

@@ -171,6 +171,12 @@ func (m *Monitor) computeRates(current *observation, now time.Time) (result Rate
 		result.RequestsPerSecond = new(brokers.sumRates("chunkpay_broker_chains_total") + brokers.sumRates("chunkpay_broker_redemptions_total"))
 		result.TokensPerSecond = new(brokers.sumRates("chunkpay_broker_credited_tokens_total"))
 		result.LedgerLatencyP99Seconds, _ = brokers.findQuantileBound("chunkpay_broker_entry_latency_seconds", 0.99)
+		if median, _ := brokers.findQuantileBound("chunkpay_replica_log_sync_seconds", 0.5); median != nil {
+			result.medianSyncSeconds = *median
+		}
+	}
+	for _, broker := range current.brokers {
+		result.ReplicationDelaySeconds = max(result.ReplicationDelaySeconds, readReplicationDelay(broker))
 	}
 	gateways := computeRates(mergeScrapes(m.previous.gateways), gatewayScrape, minInterval)
 	if len(gateways) == 0 {

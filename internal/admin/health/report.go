@@ -79,10 +79,14 @@ type Rates struct {
 	LatencyIsAbove    bool     `json:"latency_is_above,omitempty"`
 	// LedgerLatencyP99Seconds is such a bound for the brokers' part.
 	LedgerLatencyP99Seconds *float64 `json:"ledger_latency_p99_seconds"`
+	// ReplicationDelaySeconds is the fastest recent commit of the slowest shard, or 0.
+	ReplicationDelaySeconds float64  `json:"replication_delay_seconds"`
 	GatewayHeadroom         Headroom `json:"gateway_headroom"`
 	BrokerHeadroom          Headroom `json:"broker_headroom"`
 
 	overloadsPerSecond float64
+	// medianSyncSeconds is the upper bound of a histogram bucket, or 0.
+	medianSyncSeconds float64
 }
 
 // Summary returns the worst problem in one sentence.
