@@ -1,7 +1,7 @@
 package tracker
 
 import (
-	"cmp"
+	"math"
 	"time"
 
 	"github.com/novellastream/chunkpay/protocol"
@@ -123,11 +123,15 @@ type rank struct {
 	score float64
 }
 
-func compareRanks(a, b rank) int {
-	if a.class != b.class {
-		return cmp.Compare(a.class, b.class)
+// encodeSortKey returns a number that is lower for a better rank, and whose low 16 bits are index.
+// Sorting such numbers takes a third of the time that sorting the matches would.
+func (r rank) encodeSortKey(index int) uint64 {
+	// The scores of one class have the same sign, and the bits of a float order by its magnitude.
+	magnitude := math.Float32bits(float32(math.Abs(r.score)))
+	if r.class != fillerClass {
+		magnitude = ^magnitude
 	}
-	return cmp.Compare(a.score, b.score)
+	return uint64(provenClass-r.class)<<48 | uint64(magnitude)<<16 | uint64(index)
 }
 
 // rankHolder returns the rank of an uploader that holds the next chunk of requester.

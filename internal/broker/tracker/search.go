@@ -1,7 +1,6 @@
 package tracker
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -10,9 +9,6 @@ import (
 )
 
 const (
-	// maxScanCount bounds the entries that a search compares in one list, and maxRegionScanCount
-	// those that it first compares for the requester's region.
-	maxScanCount, maxRegionScanCount = 4096, 256
 	// addressProbeCount bounds the uploaders that a search examines for the requester's address.
 	addressProbeCount = 4
 	// minFillerSample is the least number of uploaders from which a short reply is filled.
@@ -44,10 +40,12 @@ type search struct {
 	// The requester plays chunk position, and nextChunk is the first that it lacks.
 	position, nextChunk int64
 	matches             []match
+	sortKeys            []uint64
 	holderCount         int
 	// usable is set by scanTiers.
 	usable usableClasses
-	// probes is reused between scans.
+	// scan and probes are reused between scans.
+	scan   entryScan
 	probes []*Member
 }
 
@@ -61,7 +59,9 @@ func (t *Tracker) FindCandidates(output []protocol.Candidate, requester *Member,
 		return output
 	}
 	s := &t.search
-	*s = search{number: s.number + 1, requester: requester, now: now, matches: s.matches[:0], probes: s.probes}
+	s.number++
+	s.requester, s.now = requester, now
+	s.matches, s.sortKeys, s.holderCount = s.matches[:0], s.sortKeys[:0], 0
 	_, s.position, s.nextChunk = requester.estimateRange(now)
 
 	t.examineAddress()
@@ -73,9 +73,13 @@ func (t *Tracker) FindCandidates(output []protocol.Candidate, requester *Member,
 		t.sampleFillers(requester.swarm, count)
 	}
 
-	slices.SortFunc(s.matches, func(a, b match) int { return compareRanks(b.rank, a.rank) })
+	for index := range s.matches {
+		s.sortKeys = append(s.sortKeys, s.matches[index].rank.encodeSortKey(index))
+	}
+	slices.Sort(s.sortKeys)
 	isCounted := requester.account.recordSearch(now)
-	for index, found := range s.matches[:min(count, len(s.matches))] {
+	for index, key := range s.sortKeys[:min(count, len(s.sortKeys))] {
+		found := &s.matches[uint16(key)]
 		uploader, standing := found.uploader, found.uploader.account.standing
 		if found.rank.class == negativeWeightClass {
 			standing = protocol.StandingSuspect
@@ -97,7 +101,7 @@ func (t *Tracker) FindCandidates(output []protocol.Candidate, requester *Member,
 	}
 	// Stale pointers would keep closed connections from being collected.
 	clear(s.matches)
-	s.requester = nil
+	s.requester, s.scan.entries = nil, nil
 	return output
 }
 
@@ -143,57 +147,35 @@ func (t *Tracker) scanTier(selected tier, addedCount int) {
 	if addedCount <= 0 || len(all.entries) == 0 {
 		return
 	}
-	local := requester.swarm.findNetworkList(requester, selected)
+	holderGoal, externalCount := previousCount+addedCount, addedCount/4
 	if requester.locality.Policy == protocol.PolicyRequire {
-		t.scanRegionFirst(local, s.usable.local, previousCount+addedCount)
-		return
+		externalCount = 0
 	}
-	t.scanRegionFirst(local, s.usable.local, previousCount+addedCount-addedCount/4)
-	t.scanRegionFirst(all, s.usable.external, previousCount+addedCount)
-}
-
-// scanRegionFirst is scanForHolders with up to half of the added holders from the requester's region. list may be nil.
-func (t *Tracker) scanRegionFirst(list *uploaderList, classes classSet, holderGoal int) {
-	s := &t.search
-	if list == nil {
-		return
+	if local := requester.swarm.findNetworkList(requester, selected); local != nil {
+		t.scanForHolders(local, s.usable.local, holderGoal-externalCount, true)
 	}
-	if region := s.requester.locality.Labels.Region; region != 0 && len(list.entries) > holderGoal-s.holderCount {
-		filter := scanFilter{classes: classes, regionMask: math.MaxUint16, regionTag: uint16(region)}
-		t.scanForHolders(list, filter, maxRegionScanCount, (s.holderCount+holderGoal)/2)
+	if requester.locality.Policy != protocol.PolicyRequire {
+		// The region is worth a longer scan only if the reply will name other networks.
+		t.scanForHolders(all, s.usable.external, holderGoal, s.holderCount-previousCount < addedCount/2)
 	}
-	t.scanForHolders(list, scanFilter{classes: classes}, maxScanCount, holderGoal)
-}
-
-// scanFilter selects entries by their route.
-type scanFilter struct {
-	classes classSet
-	// With 0 in both, it selects every region.
-	regionMask, regionTag uint16
 }
 
 // scanForHolders examines the uploaders whose entry suits the requester, from a random
 // index of list, until the search has holderGoal holders or the scan reaches a bound.
-func (t *Tracker) scanForHolders(list *uploaderList, filter scanFilter, maxEntryCount, holderGoal int) {
-	s := &t.search
-	position, nextChunk := clampChunk(s.position), clampChunk(s.nextChunk)
-	remainingProbes := probesPerCandidate * holderGoal
-	index, remainingEntries := t.random.IntN(len(list.entries)), min(len(list.entries), maxEntryCount)
-	for remainingEntries > 0 && remainingProbes > 0 && s.holderCount < holderGoal {
+func (t *Tracker) scanForHolders(list *uploaderList, classes classSet, holderGoal int, prefersRegion bool) {
+	s, scan := &t.search, &t.search.scan
+	scan.start(list.entries, t.random.IntN(len(list.entries)), entryFilter{
+		position: clampChunk(s.position), nextChunk: clampChunk(s.nextChunk), classes: classes,
+		regionTag: uint16(s.requester.locality.Labels.Region), prefersRegion: prefersRegion && s.requester.locality.Labels.Region != 0,
+	})
+	for remainingProbes := probesPerCandidate * holderGoal; remainingProbes > 0 && s.holderCount < holderGoal; {
 		// Each probe misses the cache, so as many as the goal needs are requested together.
-		probes := s.probes[:0]
-		for probeCount := min(remainingProbes, holderGoal-s.holderCount); remainingEntries > 0 && len(probes) < probeCount; remainingEntries-- {
-			// The sign bits combine the three comparisons into one branch, which is rarely taken.
-			entry := &list.entries[index]
-			mismatch := (int64(nextChunk) - int64(entry.first)) | (int64(entry.end) - int64(position) - 1) |
-				-int64(entry.regionTag&filter.regionMask^filter.regionTag)
-			if mismatch >= 0 && filter.classes.contains(entry.class) {
-				probes = append(probes, list.members[index])
-				prefetch.Value(list.members[index])
-			}
-			if index++; index == len(list.entries) {
-				index = 0
-			}
+		probes := scan.takeMembers(s.probes[:0], list.members, min(remainingProbes, holderGoal-s.holderCount))
+		if len(probes) == 0 {
+			return
+		}
+		for _, uploader := range probes {
+			prefetch.Value(uploader)
 		}
 		for _, uploader := range probes {
 			prefetch.Value(&uploader.account.reputation)
