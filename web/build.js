@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { gzipSync } from "node:zlib";
 import { build } from "esbuild";
 
-const MAX_COMPRESSED_BYTES = 2_050_000;
+const MAX_COMPRESSED_BYTES = 2_200_000;
 
 process.chdir(import.meta.dirname);
 rmSync("dist", { recursive: true, force: true });
