@@ -40,8 +40,6 @@ import type {
 const TICK_INTERVAL_MS = 1000;
 /** The size of the module with gzip. */
 const MODULE_BYTES = 1_900_000;
-/** A player that fills its buffer leaves shorter pauses than this between two segments. */
-const PLAYER_IDLE_MS = 500;
 
 /** One viewer of one title: a peer between one player and its CDN. */
 export class Chunkpay {
@@ -411,8 +409,7 @@ export class Chunkpay {
     if (!session) {
       // A page may create the next title early. That one waits for the connection of the current title.
       if (!this.#player && this.#options.swarm && Connection.isInUse(this.#options.swarm)) return;
-      // A player that has stopped loading has all the buffer that it asks for, which may be less than the floor.
-      if (this.#loader.idleMs >= PLAYER_IDLE_MS) void this.#startInBackground();
+      if (this.#loader.activity.isSatisfied) void this.#startInBackground();
       else if (timeline.bufferSeconds > 0) void this.#startIfBuffered();
       return;
     }

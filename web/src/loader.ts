@@ -1,5 +1,6 @@
 // The player-neutral core of loading (journal/decisions/player-loading.md). Whatever comes from the origin is loaded by the
 // player's own loader, in response to the player's own request, so that URLs, retries, timeouts and errors are its own.
+import { PlayerActivity } from "./activity.js";
 import { AdvertUrls } from "./adverts.js";
 import type { PeerCache } from "./cache.js";
 import { Cdn } from "./cdn.js";
@@ -64,6 +65,7 @@ export interface LoaderHost {
 export class TitleLoader {
   readonly cdn: Cdn;
   readonly entitlement: EntitlementHolder;
+  readonly activity = new PlayerActivity();
   readonly meter = new OriginMeter();
   readonly timeline = new Timeline();
   readonly premium: PremiumFilter;
@@ -81,8 +83,6 @@ export class TitleLoader {
   #hasPlaylist = false;
   /** The text of the player's current top playlist, if that is the title's and has content steering. */
   #steeredPlaylist: string | undefined;
-  #pendingCount = 0;
-  #answeredAtMs = -Infinity;
 
   constructor(host: LoaderHost, options: Options, publisherKeys: Bytes[]) {
     this.#host = host;
@@ -101,11 +101,6 @@ export class TitleLoader {
 
   get manifest(): Manifest | undefined {
     return this.#publication.manifest;
-  }
-
-  /** The time for which the player has had no request in progress. */
-  get idleMs(): number {
-    return this.#pendingCount === 0 ? performance.now() - this.#answeredAtMs : 0;
   }
 
   loadManifest(): Promise<Manifest> {
@@ -134,7 +129,7 @@ export class TitleLoader {
     };
     const token = this.entitlement.current?.token;
     let response: HttpResponse;
-    this.#pendingCount++;
+    const finishRequest = this.activity.startRequest(request.kind === "segment", this.timeline.bufferSeconds);
     try {
       // Unless playlists are rewritten, only a signed one or the page can have named an interstitial.
       if (request.isInterstitial && !this.#options.rewrittenPlaylists) response = await this.#send(request);
@@ -148,8 +143,7 @@ export class TitleLoader {
       const status = error instanceof OriginError ? error.status : (STATUSES_BY_CODE[error.code] ?? 502);
       response = { status, url: request.url, data: new ArrayBuffer(0) };
     }
-    this.#pendingCount--;
-    this.#answeredAtMs = performance.now();
+    finishRequest();
     verifiedBuffers.add(response.data);
     const durationMs = this.meter.estimateDurationMs(response.data.byteLength) ?? performance.now() - startedAt;
     const original = sent.has(response) ? response : undefined;

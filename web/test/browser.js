@@ -187,6 +187,8 @@ export class Player {
 
   /** Closes the session and the tab, and returns the final statistics. */
   async close() {
+    // The session starts only once the buffer is above its floor.
+    await this.getStatistics();
     await this.page.evaluate(() => {
       window.hls.destroy();
       return window.chunkpay.close();

@@ -30,7 +30,8 @@ for (const browserNames of [["chrome"], ["firefox"], ["chrome", "firefox"]]) {
       await cluster?.stop();
     });
 
-    // Each test uses an interval of the title that exactly one uploader holds.
+    // Each test uses an interval of the title that exactly one uploader holds. Its first 15 s are below the
+    // buffer floor, and a native peer holds 15 s more than it has read.
 
     test("a page downloads from the native peer, and does not upload by default", async () => {
       for (let index = 10; index < 30; index++) await native.readSegment("480p", index);
@@ -43,18 +44,18 @@ for (const browserNames of [["chrome"], ["firefox"], ["chrome", "firefox"]]) {
 
     test("the second page downloads from the first", async () => {
       await alice.page.click("#upload");
-      await alice.bufferInterval(70, 100);
-      await bob.playFrom(70);
+      await alice.bufferInterval(76, 120);
+      await bob.playFrom(76);
       await Promise.all([bob.waitForGrowth("peerBytes", 4 * CHUNK_BYTES), alice.waitForGrowth("earned", 1)]);
       await bob.waitForPlayback();
     });
 
     test("the native peer downloads from a page", async () => {
       // Its earlier searches found no uploader, so the next waits for up to 55 s, unless the rendition changes.
-      await native.readSegment("240p", 70 / SEGMENT_SECONDS - 1);
+      await native.readSegment("240p", 76 / SEGMENT_SECONDS - 1);
       await sleep(SEGMENT_SECONDS * 1000);
-      for (let index = 70 / SEGMENT_SECONDS; native.getStatus().peer_bytes < 4 * CHUNK_BYTES; index++) {
-        assert.ok(index < 100 / SEGMENT_SECONDS, "the native peer played the whole interval without peers");
+      for (let index = 76 / SEGMENT_SECONDS; native.getStatus().peer_bytes < 4 * CHUNK_BYTES; index++) {
+        assert.ok(index < 120 / SEGMENT_SECONDS, "the native peer played the whole interval without peers");
         const expected = await readFile(cluster.resolveOriginPath("sample", "480p", `segment${index}.m4s`));
         assert.ok(expected.equals(await native.readSegment("480p", index)));
         await sleep(SEGMENT_SECONDS * 1000); // The pace of a player.
@@ -63,8 +64,8 @@ for (const browserNames of [["chrome"], ["firefox"], ["chrome", "firefox"]]) {
 
     test("the first page downloads from the second", async () => {
       await bob.page.click("#upload");
-      await bob.bufferInterval(120, 150);
-      await alice.playFrom(120);
+      await bob.bufferInterval(136, 178);
+      await alice.playFrom(136);
       await Promise.all([alice.waitForGrowth("peerBytes", 4 * CHUNK_BYTES), bob.waitForGrowth("earned", 1)]);
       await alice.waitForPlayback();
     });
