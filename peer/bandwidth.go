@@ -19,8 +19,10 @@ const (
 	latencySampleCount                  = 4
 	// A sample's weight halves with each sampleHalfLife bytes of later samples.
 	sampleHalfLife = 2 << 20
-	// A smaller load than reliableSampleSize may end before the sender's window has opened.
-	reliableSampleSize = 1 << 20
+	// A load that is both smaller and shorter than this may end before the sender's window has opened.
+	reliableSampleSize, reliableSampleTime = 1 << 20, 500 * time.Millisecond
+	// A reliable probe below fallFactor times the estimate replaces it.
+	fallFactor = 0.5
 	// A load that exceeds the estimate by riseFactor shows that the link may have changed, and one that
 	// exceeds it by jumpFactor replaces it.
 	riseFactor, jumpFactor = 1.1, 1.25
@@ -134,10 +136,11 @@ func (b *bandwidthEstimator) recordLoad(byteCount int, duration time.Duration, n
 	// A load may share the downlink with other loads, so its rate is a lower bound.
 	ratio := linkBytes / now.Sub(start).Seconds() / previous.BytesPerSecond
 	newBytes, newTime := b.extendBusyTime(byteCount, start, now)
+	isReliable := byteCount >= reliableSampleSize || now.Sub(start) >= reliableSampleTime
 	switch {
-	case ratio > jumpFactor:
+	case ratio > jumpFactor, ratio < fallFactor && probeSize > 0 && isReliable:
 		b.meanBytes, b.meanSeconds = linkBytes, now.Sub(start).Seconds()
-	case ratio > 1 || probeSize == 0 || byteCount >= reliableSampleSize:
+	case ratio > 1 || probeSize == 0 || isReliable:
 		weight := math.Exp2(-newBytes / sampleHalfLife)
 		b.meanBytes, b.meanSeconds = weight*b.meanBytes+newBytes, weight*b.meanSeconds+newTime.Seconds()
 	}
@@ -166,17 +169,26 @@ func (b *bandwidthEstimator) extendBusyTime(byteCount int, start, now time.Time)
 	return newBytes, newTime
 }
 
-// planProbe returns the size of the probe that is due, or 0. topRate is the byte rate of the highest rendition.
-func (b *bandwidthEstimator) planProbe(topRate float64, now time.Time) int {
-	rate := b.getEstimate().BytesPerSecond
-	isSufficient := rate >= sufficientRateFactor*topRate
+// renditionRange says in which directions a new estimate could change the rendition.
+type renditionRange struct {
+	// topRate is the byte rate of the highest rendition, or 0 if that one is being played.
+	topRate float64
+	// mayFall is set if there is a lower rendition, and the sources are not keeping the buffer filled.
+	mayFall bool
+}
+
+// planProbe returns the size of the probe that is due, or 0.
+func (b *bandwidthEstimator) planProbe(renditions renditionRange, now time.Time) int {
+	rate, sufficientRate := b.getEstimate().BytesPerSecond, sufficientRateFactor*renditions.topRate
+	mayRise := rate < sufficientRate
 	arePeersFaster := b.peakPeerRate > jumpFactor*max(b.knownPeerRatio, 1)*rate
 	switch interval := max(b.probeInterval, minProbeInterval); {
 	case b.pendingProbeSize > 0 && now.Sub(b.sampledAt) < maxProbeInterval:
 		return 0 // The last probe has failed, or is still in progress.
-	case b.isRising && rate < sufficientRateFactor*sufficientRateFactor*topRate, !isSufficient && arePeersFaster:
+	// A player averages its samples, so it rises sooner if they are well above what it needs.
+	case b.isRising && rate < 2*sufficientRate, mayRise && arePeersFaster:
 		b.pendingProbeSize = largeProbeSize
-	case !isSufficient && now.Sub(b.sampledAt) >= interval:
+	case (mayRise || renditions.mayFall) && now.Sub(b.sampledAt) >= interval:
 		b.pendingProbeSize, b.probeInterval = manifest.ChunkSize, min(2*interval, maxProbeInterval)
 	default:
 		return 0

@@ -2,6 +2,7 @@ package peer
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/novellastream/chunkpay/manifest"
@@ -31,22 +32,30 @@ func (p *Peer) PlanProbe(track uint16) (byteCount int) {
 }
 
 func (p *Peer) planProbeLocked(track uint16, now time.Time) int {
-	tracks, topRate := p.title.Tracks(), p.findTopRateLocked(now)
-	if int(track) >= len(tracks) || !p.isMainTrack(track) || computeByteRate(&tracks[track]) >= topRate {
+	if int(track) >= len(p.title.Tracks()) || !p.isMainTrack(track) {
 		return 0
 	}
-	return p.origin.bandwidth.planProbe(topRate, now)
+	var renditions renditionRange
+	rate := computeByteRate(&p.title.Tracks()[track])
+	bottomRate, topRate := p.findRateRangeLocked(now)
+	if rate < topRate {
+		renditions.topRate = topRate
+	}
+	renditions.mayFall = rate > bottomRate && p.downloader.isBufferLowLocked(now)
+	return p.origin.bandwidth.planProbe(renditions, now)
 }
 
-// findTopRateLocked returns the byte rate of the highest rendition that the viewer may play.
-func (e *environment) findTopRateLocked(now time.Time) (topRate float64) {
+// findRateRangeLocked returns the byte rates of the lowest and the highest rendition that the viewer may play.
+func (e *environment) findRateRangeLocked(now time.Time) (bottomRate, topRate float64) {
 	tracks := e.title.Tracks()
+	bottomRate = math.Inf(1)
 	for index := range tracks {
 		if e.isMainTrack(uint16(index)) && (!tracks[index].Premium || e.credentials.isEntitledLocked(now)) {
-			topRate = max(topRate, computeByteRate(&tracks[index]))
+			rate := computeByteRate(&tracks[index])
+			bottomRate, topRate = min(bottomRate, rate), max(topRate, rate)
 		}
 	}
-	return topRate
+	return bottomRate, topRate
 }
 
 func computeByteRate(track *manifest.Track) float64 {
@@ -100,7 +109,8 @@ func (p *Peer) fetchChunksAtOnce(ctx context.Context, first manifest.ChunkID, co
 func (p *Peer) ComputeReadTime(chunk *manifest.Chunk) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	bandwidth, topRate := &p.origin.bandwidth, p.findTopRateLocked(time.Now())
+	bandwidth := &p.origin.bandwidth
+	_, topRate := p.findRateRangeLocked(time.Now())
 	rate, trackRate := bandwidth.getEstimate().BytesPerSecond, computeByteRate(&p.title.Tracks()[chunk.ID.Track])
 	if !p.isMainTrack(chunk.ID.Track) || trackRate >= topRate || bandwidth.meanBytes < reliableSampleSize/2 ||
 		rate >= sufficientRateFactor*topRate {

@@ -22,10 +22,12 @@ type testDownlink struct {
 	now                  time.Time
 	originRate, peerRate float64
 	probedSize           int
+	renditions           renditionRange
 }
 
 func newTestDownlink(originRate, peerRate float64) *testDownlink {
 	d := &testDownlink{now: time.Unix(1, 0), originRate: originRate, peerRate: peerRate}
+	d.renditions.topRate = testTopRate
 	for _, size := range []int{100, segmentSize, segmentSize} {
 		d.loadFromOrigin(size)
 	}
@@ -54,7 +56,7 @@ func (d *testDownlink) receiveFromPeers(size int) {
 func (d *testDownlink) playFromPeers(playTime time.Duration) {
 	for range playTime / segmentDuration {
 		end := d.now.Add(segmentDuration)
-		if size := min(d.planProbe(testTopRate, d.now), segmentSize); size > 0 {
+		if size := min(d.planProbe(d.renditions, d.now), segmentSize); size > 0 {
 			d.loadFromOrigin(size)
 			d.probedSize += size
 		}
@@ -160,7 +162,17 @@ func TestConcurrentLoadsAddUp(t *testing.T) {
 func TestFailedProbeIsNotRepeatedAtOnce(t *testing.T) {
 	link := newTestDownlink(4.5, 4)
 	failedAt := link.now.Add(minProbeInterval)
-	testutil.RequireEqual(t, "first probe", link.planProbe(testTopRate, failedAt), manifest.ChunkSize)
-	testutil.RequireEqual(t, "early probe", link.planProbe(testTopRate, failedAt.Add(maxProbeInterval-1)), 0)
-	testutil.RequireEqual(t, "late probe", link.planProbe(testTopRate, failedAt.Add(maxProbeInterval)), manifest.ChunkSize)
+	testutil.RequireEqual(t, "first probe", link.planProbe(link.renditions, failedAt), manifest.ChunkSize)
+	testutil.RequireEqual(t, "early probe", link.planProbe(link.renditions, failedAt.Add(maxProbeInterval-1)), 0)
+	testutil.RequireEqual(t, "late probe", link.planProbe(link.renditions, failedAt.Add(maxProbeInterval)), manifest.ChunkSize)
+}
+
+func TestProbeOfALowBufferFindsAFall(t *testing.T) {
+	link := newTestDownlink(100, 3)
+	link.renditions, link.originRate = renditionRange{}, 3
+	link.playFromPeers(time.Minute)
+	testutil.RequireEqual(t, "bytes probed with a full buffer", link.probedSize, 0)
+	link.renditions.mayFall = true
+	link.playFromPeers(segmentDuration)
+	link.requireEstimate(t, 3)
 }
