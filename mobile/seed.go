@@ -15,7 +15,7 @@ func (s *Session) updateSeederLocked() (err error) {
 	limits := s.settings.convert(s.isMetered || s.isBackground || s.settings.OriginOnly)
 	settings := seed.Settings{
 		Seed: s.settings.Seed, ServeEarlierTitles: s.settings.ServeEarlierTitles,
-		UploadBitsPerSecond: limits.UploadBitsPerSecond, CacheSize: limits.CacheSize,
+		UploadBitsPerSecond: limits.UploadBitsPerSecond, MonthlyUploadLimit: limits.MonthlyUploadLimit, CacheSize: limits.CacheSize,
 	}
 	if s.seeder == nil {
 		if !settings.Seed && !settings.ServeEarlierTitles || settings.UploadBitsPerSecond == 0 || s.ctx.Err() != nil {

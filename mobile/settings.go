@@ -20,7 +20,9 @@ type Settings struct {
 	ServeEarlierTitles bool
 	// UploadBitsPerSecond caps the upload rate, which otherwise follows the link.
 	UploadBitsPerSecond int64
-	CacheBytes          int64
+	// MonthlyUploadBytes caps the uploads of a calendar month, seeding included; 0 is no limit.
+	MonthlyUploadBytes int64
+	CacheBytes         int64
 	// SpendingLimit caps the micro-credits paid to peers for each title; 0 is no limit.
 	SpendingLimit int64
 	// OriginOnly switches peers off. The title is still verified.
@@ -35,7 +37,7 @@ func NewSettings() *Settings {
 func (s *Settings) convert(isMetered bool) peer.Settings {
 	converted := peer.Settings{CacheSize: max(1, s.CacheBytes), SpendingLimit: uint64(s.SpendingLimit), OriginOnly: s.OriginOnly}
 	if s.Upload && !isMetered {
-		converted.UploadBitsPerSecond = s.UploadBitsPerSecond
+		converted.UploadBitsPerSecond, converted.MonthlyUploadLimit = s.UploadBitsPerSecond, s.MonthlyUploadBytes
 	}
 	return converted
 }
@@ -49,7 +51,7 @@ func (s *Session) GetSettings() *Settings {
 
 // SetSettings applies settings to the current title and to later ones.
 func (s *Session) SetSettings(settings *Settings) error {
-	if settings == nil || min(settings.UploadBitsPerSecond, settings.CacheBytes, settings.SpendingLimit) < 0 {
+	if settings == nil || min(settings.UploadBitsPerSecond, settings.MonthlyUploadBytes, settings.CacheBytes, settings.SpendingLimit) < 0 {
 		return fmt.Errorf("settings %+v are absent or have a negative value", settings)
 	}
 	if (settings.Seed || settings.ServeEarlierTitles) && s.config.TitlesURL == "" {
@@ -57,6 +59,9 @@ func (s *Session) SetSettings(settings *Settings) error {
 	}
 	return s.updateState(func() { s.settings = *settings })
 }
+
+// GetMonthlyUploadedBytes returns what counts towards Settings.MonthlyUploadBytes.
+func (s *Session) GetMonthlyUploadedBytes() int64 { return s.uplink.Counter.Size() }
 
 // SetMetered reports whether the network is metered, which keeps uploading off.
 func (s *Session) SetMetered(isMetered bool) error {

@@ -67,6 +67,8 @@ type Settings struct {
 	// UploadBitsPerSecond caps the rate of uploaded chunk bytes. Below it, the Peer
 	// uses what the link has to spare. With 0, the Peer does not upload.
 	UploadBitsPerSecond int64
+	// MonthlyUploadLimit stops uploads once Uplink.Counter has reached that many bytes; 0 is no limit.
+	MonthlyUploadLimit int64
 	// CacheSize is in bytes. The read-ahead takes at most half of it, but may always reach
 	// 10 s beyond Policy.UrgentWindow.
 	CacheSize int64
@@ -80,7 +82,7 @@ type Settings struct {
 }
 
 func (s Settings) validate() error {
-	if s.UploadBitsPerSecond < 0 || s.CacheSize < 0 || s.ReadAhead < 0 {
+	if min(s.UploadBitsPerSecond, s.MonthlyUploadLimit, s.CacheSize) < 0 || s.ReadAhead < 0 {
 		return fmt.Errorf("settings %+v have a negative value", s)
 	}
 	return nil

@@ -28,6 +28,8 @@ type Statistics struct {
 	CacheBytes   int64
 	// UploadedBytes counts the chunks sent in full.
 	UploadedBytes int64
+	// MonthlyUploadedBytes is the Size of the Uplink's Counter.
+	MonthlyUploadedBytes int64
 	// TokensOwed is the price of UploadedBytes, and TokensReceived what has been paid.
 	TokensOwed, TokensReceived int64
 	// Spent is the price of the tokens paid, and Earned the value of
@@ -64,6 +66,7 @@ func (p *Peer) Statistics() Statistics {
 		statistics.Lost, statistics.Unknown = uint64(wallet.CreditLost), uint64(wallet.CreditUnknown)
 	}
 	statistics.CacheBytes, statistics.PeersEnabled = p.cache.size, p.peersEnabled
+	statistics.MonthlyUploadedBytes = p.uploader.link.Counter.Size()
 	statistics.BufferedTime = p.cache.measureBufferLocked(time.Now())
 	for id := p.window.cursor; p.window.contains(id); id.Index++ {
 		if entry := p.cache.find(id); entry != nil && entry.unread {

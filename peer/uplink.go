@@ -35,6 +35,8 @@ type Uplink struct {
 	// in ten writes. It is off because it can fill a home's upload queue; set it, before
 	// first use, for a link that carries nothing else. See journal/decisions/upload-rate.md.
 	FixedRate bool
+	// Counter counts the uploads of all Peers on the link.
+	Counter UploadCounter
 
 	mutex      sync.Mutex
 	estimator  uplinkDelayEstimator

@@ -243,6 +243,7 @@ func (s *sink) finishTransferLocked(sent bool) {
 			s.owedSince = now
 		}
 		p.statistics.UploadedBytes += size
+		p.uploader.link.Counter.add(size)
 		p.statistics.TokensOwed += payword.CountTokens(s.sentBytes+size) - payword.CountTokens(s.sentBytes)
 		s.sentBytes += size
 	} else if !s.transfer.hasBegun {

@@ -89,6 +89,9 @@ func (u *uploader) getMaxSinksLocked() int {
 	if !u.env.canShareLocked() || u.env.settings.UploadBitsPerSecond == 0 || !u.env.credentials.getLocality().Policy.AllowsUpload() {
 		return 0
 	}
+	if u.link.Counter.CheckLimit(u.env.settings.MonthlyUploadLimit, u.env.logger) {
+		return 0
+	}
 	countSlots := func(rate int64) int { return int(min(minSinkSlots+rate/sinkSlotBitsPerSecond, maxSinkSlots)) }
 	// A lower rate admits fewer downloaders, but only a lower cap drops any.
 	return max(countSlots(u.getUploadRateLocked()), min(u.countSlotsLocked(), countSlots(u.env.settings.UploadBitsPerSecond)))

@@ -67,6 +67,7 @@ func runSeed(command *cobra.Command, flags *watchFlags, settings seed.Settings) 
 	}
 	cacheRoot := filepath.Dir(options.CacheDirectory)
 	settings.UploadBitsPerSecond, settings.CacheSize = options.Peer.Settings.UploadBitsPerSecond, options.Peer.Settings.CacheSize
+	settings.MonthlyUploadLimit = options.Peer.Settings.MonthlyUploadLimit
 	seeder, err := watch.StartSeeder(watch.SeederOptions{
 		TitlesURL: options.TitleURL, PublisherKeys: options.PublisherKeys, Peer: options.Peer, Settings: settings,
 		WalletDirectory: flags.accountDirectory, CacheDirectory: flags.accountDirectory,

@@ -57,6 +57,9 @@ type Settings struct {
 	// UploadBitsPerSecond is the device's cap, as in peer.Settings. With 0, nothing runs.
 	// While a title plays, its Peer's cap and its OriginOnly also apply.
 	UploadBitsPerSecond int64
+	// MonthlyUploadLimit is as in peer.Settings. From there on nothing runs, and nothing is fetched.
+	// While a title plays, its Peer's limit also applies.
+	MonthlyUploadLimit int64
 	// CacheSize is the device's limit in bytes, by default peer.DefaultCacheSize. While
 	// a title plays, the Seeder takes up to half of it from that title's cache.
 	CacheSize int64
@@ -68,6 +71,9 @@ type Settings struct {
 func (s Settings) Validate() error {
 	if s.UploadBitsPerSecond < 0 || s.CacheSize < 0 {
 		return fmt.Errorf("UploadBitsPerSecond is %d and CacheSize is %d, expected at least 0", s.UploadBitsPerSecond, s.CacheSize)
+	}
+	if s.MonthlyUploadLimit < 0 {
+		return fmt.Errorf("MonthlyUploadLimit is %d, expected at least 0", s.MonthlyUploadLimit)
 	}
 	if s.MaxTitles < 0 || s.MaxTitles > MaxTitles {
 		return fmt.Errorf("MaxTitles is %d, expected 1 to %d", s.MaxTitles, MaxTitles)

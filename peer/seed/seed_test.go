@@ -72,7 +72,9 @@ func TestPremiereIsFetchedOnceAndPlayedFromTheCache(t *testing.T) {
 		seeder := origin.startSeeder(t, consent, newPremiere())
 		time.Sleep(timeToRelease)
 		title := origin.openTitle(t.Context())
-		player := testutil.Must(peer.New(peer.Config{Title: title, Store: seeder.OverlayStore(title, nil)}))
+		// The seeded chunks fill this buffer floor, so the player fetches no later one.
+		policy := peer.Policy{UrgentWindow: 40 * synthetic.ChunkDuration}
+		player := testutil.Must(peer.New(peer.Config{Title: title, Store: seeder.OverlayStore(title, nil), Policy: policy}))
 		defer player.Abort()
 		data, source, err := player.ReadChunk(t.Context(), manifest.ChunkID{}, nil)
 		if err != nil || source != peer.SourceStore || !origin.catalog.IsChunk(data, 0, 0) || origin.chunkCount.Load() != 40 {
@@ -108,6 +110,23 @@ func TestLimitsOnFetching(t *testing.T) {
 			if time.Sleep(30 * time.Minute); origin.chunkCount.Load() != testCase.expectedCount {
 				t.Errorf("%s: %d chunks were fetched, expected %d", name, origin.chunkCount.Load(), testCase.expectedCount)
 			}
+		})
+	}
+}
+
+func TestNothingIsFetchedAtTheMonthlyLimit(t *testing.T) {
+	for limit, expectedCount := range map[int64]int64{1000: 0, 1001: 40} {
+		synctest.Test(t, func(t *testing.T) {
+			origin, settings := newCountingOrigin(), consent
+			settings.MonthlyUploadLimit = limit
+			seeder := origin.startSeeder(t, Settings{}, newPremiere())
+			seeder.config.Uplink.Counter.SetStore(func(change func(string) string) error {
+				change(time.Now().Format("2006-01") + " 1000")
+				return nil
+			})
+			testutil.RequireNoError(t, seeder.UpdateSettings(settings))
+			time.Sleep(timeToRelease)
+			testutil.RequireEqual(t, "fetched chunks", origin.chunkCount.Load(), expectedCount)
 		})
 	}
 }

@@ -59,6 +59,7 @@ func New(config Config) (*Seeder, error) {
 		config: config, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), cancel: cancel,
 		settings: config.Settings, chosenSettings: config.Settings, cancelFetch: func() {}, budget: newFetchBudget(time.Now()),
 	}
+	s.applySettingsLocked() // No other goroutine has s yet.
 	s.goroutines.Go(func() { s.runSeeding(ctx) })
 	s.goroutines.Go(func() {
 		for sleep.For(ctx, tickInterval) == nil {
@@ -238,11 +239,20 @@ func (s *Seeder) getCacheLimitLocked() int64 {
 
 func (s *Seeder) getMaxTitlesLocked() int { return cmp.Or(s.settings.MaxTitles, DefaultMaxTitles) }
 
+func (s *Seeder) hasReachedMonthlyLimitLocked() bool {
+	counter := &s.config.Uplink.Counter
+	return counter.CheckLimit(s.chosenSettings.MonthlyUploadLimit, s.logger) ||
+		s.player != nil && counter.CheckLimit(s.player.Settings().MonthlyUploadLimit, s.logger)
+}
+
 // applySettingsLocked closes the holdings that the settings do not allow, and divides
 // the cache: first among the seeded ranges, and then the earlier titles, latest first.
 func (s *Seeder) applySettingsLocked() {
 	if s.settings = s.chosenSettings; s.player != nil {
 		s.settings.UploadBitsPerSecond = min(s.settings.UploadBitsPerSecond, getUploadLimit(s.player))
+	}
+	if s.hasReachedMonthlyLimitLocked() {
+		s.settings.UploadBitsPerSecond = 0
 	}
 	if !s.settings.canSeed() {
 		s.cancelFetch()

@@ -39,6 +39,7 @@ export interface CoreOptions {
 
 export interface CoreSettings {
   uploadBitsPerSecond: number;
+  monthlyUploadBytes: number;
   cacheBytes: number;
   spendingLimit: number;
   originOnly: boolean;

@@ -16,6 +16,7 @@ function getDeviceCacheBytes(): number {
 export const DEFAULT_SETTINGS: Readonly<Settings> = {
   upload: false,
   uploadBitsPerSecond: 100_000_000,
+  monthlyUploadBytes: 0,
   seed: false,
   serveEarlierTitles: false,
   metered: false,

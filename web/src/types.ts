@@ -70,6 +70,8 @@ export interface Settings {
   upload: boolean;
   /** The cap, below which the rate follows what the link has to spare. Default 100,000,000. */
   uploadBitsPerSecond: number;
+  /** The most that this browser uploads for the site in a calendar month, seeding included. Default 0, which is no limit. */
+  monthlyUploadBytes: number;
   /** For a `Seeder`: fetches and serves titles that lack uploaders. Default false. */
   seed: boolean;
   /** For a `Seeder`: keeps serving a title after its player has closed. Default false. */
@@ -93,6 +95,8 @@ export interface Statistics {
   peerBytes: number;
   originBytes: number;
   uploadedBytes: number;
+  /** What counts towards `Settings.monthlyUploadBytes`: all titles and tabs of the site, in this calendar month. */
+  monthlyUploadedBytes: number;
   cacheBytes: number;
   /** The number of peers that this viewer downloads from. */
   uploaderCount: number;

@@ -24,6 +24,7 @@ func main() {
 		println("chunkpay.wasm is of release", version, "and the script of another")
 		return
 	}
+	device.uplink.Counter.SetStore(updateUploadRecord)
 	core, _ := exportMethods(map[string]method{
 		"open":    func(arguments []js.Value) (any, error) { return openSession(nil, arguments[0]) },
 		"connect": openConnection, "openSeeder": openSeeder, "inspectWallet": inspectWallet, "drainWallet": drainWallet,

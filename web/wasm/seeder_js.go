@@ -164,6 +164,7 @@ func convertSeedSettings(settings js.Value) seed.Settings {
 	return seed.Settings{
 		Seed: settings.Get("seed").Bool(), ServeEarlierTitles: settings.Get("serveEarlierTitles").Bool(),
 		UploadBitsPerSecond: int64(settings.Get("uploadBitsPerSecond").Float()), CacheSize: int64(settings.Get("cacheBytes").Float()),
+		MonthlyUploadLimit: int64(settings.Get("monthlyUploadBytes").Float()),
 	}
 }
 

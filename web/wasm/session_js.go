@@ -77,6 +77,7 @@ func (s *session) startPeer(connection *peer.Connection, options js.Value) (*pee
 func convertSettings(settings js.Value) peer.Settings {
 	return peer.Settings{
 		UploadBitsPerSecond: int64(settings.Get("uploadBitsPerSecond").Float()),
+		MonthlyUploadLimit:  int64(settings.Get("monthlyUploadBytes").Float()),
 		CacheSize:           int64(settings.Get("cacheBytes").Float()),
 		SpendingLimit:       uint64(settings.Get("spendingLimit").Float()),
 		OriginOnly:          settings.Get("originOnly").Bool(),
@@ -117,7 +118,8 @@ func (s *session) getStatistics([]js.Value) (any, error) {
 		"connected": viewer != nil && viewer.Connected(),
 		"peerBytes": statistics.PeerBytes, "originBytes": statistics.OriginBytes,
 		"uploadedBytes": statistics.UploadedBytes, "cacheBytes": statistics.CacheBytes,
-		"uploaderCount": statistics.UploaderCount, "downloaderCount": statistics.DownloaderCount,
+		"monthlyUploadedBytes": statistics.MonthlyUploadedBytes,
+		"uploaderCount":        statistics.UploaderCount, "downloaderCount": statistics.DownloaderCount,
 		"standbyCount": statistics.StandbyCount, "relayedPairCount": statistics.RelayedPairCount,
 		"offerCount": statistics.OfferCount, "pairCount": statistics.PairCount,
 		"spent": statistics.Spent, "earned": statistics.Earned, "lost": statistics.Lost, "unknown": statistics.Unknown,
