@@ -152,7 +152,7 @@ func (s *sink) start(isStandby bool, connect func() (Conn, error)) {
 			err = s.runConnection(conn, greetLocked, s.readMessages, s.writeMessages)
 		}
 		s.finish("uploader", err)
-		s.release()
+		s.release(err)
 	})
 }
 

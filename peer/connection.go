@@ -8,6 +8,7 @@ import (
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/viewer/peerwire"
+	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -19,6 +20,8 @@ var ErrConnectionInUse = errors.New("another peer uses the connection; close it 
 type Connection struct {
 	client  *client.Client
 	keyPair *peerwire.KeyPair
+	uplink  Uplink
+	kept    keptPairs
 
 	// mutex guards the fields below. It is acquired before the mutex of peer.
 	mutex sync.Mutex
@@ -37,6 +40,14 @@ type Connection struct {
 	mayRenewLogin bool
 	// isRenewingLogin is true from a refused title until the next login.
 	isRenewingLogin bool
+
+	// earlierPeers have been handed over, oldest first. All but the last are closing.
+	earlierPeers []*earlierPeer
+	// inheritance is nil except between a HandOver and the next Peer. handOverTimer calls checkNextTitle.
+	inheritance   *inheritance
+	handOverTimer *time.Timer
+	// nextSwarm is the argument of PrepareTitle until the client has it, and otherwise nil.
+	nextSwarm *string
 }
 
 // Connect loads the wallet and starts to connect in the background. It sets the PeerKey
@@ -50,8 +61,8 @@ func Connect(config client.Config) (*Connection, error) {
 	c.detached.L, config.PeerKey = &c.mutex, keyPair.Public
 	handlers := &config.Handlers
 	handlers.Peers = forwardToPeer(c, (*Peer).handleCandidates, nil)
-	handlers.Signal = forwardToPeer(c, (*Peer).handleSignal, nil)
-	handlers.HandleChanged = forwardToPeer(c, (*Peer).broadcastHandle, handlers.HandleChanged)
+	handlers.Signal = buildHandler(c, c.handleSignalLocked, nil)
+	handlers.HandleChanged = buildHandler(c, c.broadcastHandleLocked, handlers.HandleChanged)
 	handlers.Ticket = buildHandler(c, c.handleTicketLocked, handlers.Ticket)
 	handlers.Connected = buildHandler(c, c.handleWelcomeLocked, handlers.Connected)
 	handlers.Disconnected = buildHandler(c, c.handleDisconnectionLocked, handlers.Disconnected)
@@ -82,7 +93,19 @@ func forwardToPeer[Event any](c *Connection, handle func(*Peer, Event), next fun
 	}, next)
 }
 
+func (c *Connection) broadcastHandleLocked(handle payword.Handle) {
+	for _, earlier := range c.earlierPeers {
+		earlier.broadcastHandle(handle)
+	}
+	if c.peer != nil {
+		c.peer.broadcastHandle(handle)
+	}
+}
+
 func (c *Connection) handleWelcomeLocked(welcome client.Welcome) {
+	for _, earlier := range c.earlierPeers {
+		earlier.handleWelcome(welcome)
+	}
 	if c.connectedAt.IsZero() {
 		c.connectedAt = time.Now()
 	}
@@ -99,6 +122,7 @@ func (c *Connection) handleTicketLocked(ticket *client.Ticket) {
 	if c.ticket = ticket; c.peer != nil && ticket.Ticket.Title == c.peer.credentials.swarmDigest {
 		c.peer.handleTicket(ticket)
 	}
+	c.prepareTitleLocked()
 }
 
 // handleRefusalLocked renews a login token that lists only the titles of earlier Peers.
@@ -113,7 +137,12 @@ func (c *Connection) handleRefusalLocked(refusal *client.Error) {
 func (c *Connection) Client() *client.Client { return c.client }
 
 // Suspend is [Peer.Suspend] for the current Peer, and [client.Client.Suspend] between titles.
-func (c *Connection) Suspend() { c.applyToUser((*Peer).Suspend, c.client.Suspend) }
+func (c *Connection) Suspend() {
+	c.applyToUser((*Peer).Suspend, func() {
+		c.suspendEarlierPeers()
+		c.client.Suspend()
+	})
+}
 
 // Resume undoes Suspend. So does the start of a new Peer.
 func (c *Connection) Resume() { c.applyToUser((*Peer).Resume, c.client.Resume) }
@@ -129,8 +158,11 @@ func (c *Connection) applyToUser(applyToPeer func(*Peer), applyToClient func()) 
 	}
 }
 
-// Close is [client.Client.Close]. Close the Peer first.
-func (c *Connection) Close(ctx context.Context) error { return c.client.Close(ctx) }
+// Close is [client.Client.Close]. Close the Peer first, or hand it over.
+func (c *Connection) Close(ctx context.Context) error {
+	c.closeEarlierPeers(ctx)
+	return c.client.Close(ctx)
+}
 
 // attachPeer directs the client's events to p. It waits for a closing Peer to end its pairs.
 func (c *Connection) attachPeer(p *Peer) error {
@@ -149,6 +181,7 @@ func (c *Connection) attachPeer(p *Peer) error {
 	}
 	// A shared Connection has asked for its token before, even if no gateway has answered yet.
 	c.peer, c.usage, c.mayRenewLogin = p, p.usage, !p.ownsConnection
+	c.inheritLocked(p)
 	if c.welcome != nil {
 		c.configureTransportsLocked()
 		p.handleWelcome(*c.welcome)
@@ -159,10 +192,12 @@ func (c *Connection) attachPeer(p *Peer) error {
 	return nil
 }
 
-// detachPeer frees the Connection, whose Peer has no pair left.
-func (c *Connection) detachPeer() {
+// detachPeer frees the Connection from p, which has no pair left, unless HandOver has done so.
+func (c *Connection) detachPeer(p *Peer) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.peer = nil
+	if c.peer == p {
+		c.peer = nil
+	}
 	c.detached.Broadcast()
 }

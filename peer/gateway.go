@@ -31,13 +31,25 @@ func (p *Peer) joinConnection(config *Config) (err error) {
 	return p.connection.attachPeer(p)
 }
 
+// getUplink returns the Uplink of the Peer. Those of one Connection upload together after a HandOver, so they share one.
+func (c *Config) getUplink() *Uplink {
+	switch {
+	case c.Uplink != nil:
+		return c.Uplink
+	case c.Connection != nil:
+		return &c.Connection.uplink
+	}
+	return new(Uplink)
+}
+
 // leaveConnection redeems the earnings. The next Peer need not wait for that.
 func (p *Peer) leaveConnection(ctx context.Context) error {
 	if p.ownsConnection {
 		return p.connection.Close(ctx)
 	}
+	p.connection.closeEarlierPeers(ctx)
 	p.client.EndPairs()
-	p.connection.detachPeer()
+	p.connection.detachPeer(p)
 	return p.client.Flush(ctx)
 }
 
@@ -46,7 +58,8 @@ func (p *Peer) rejoinSwarm() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.client.RejoinSwarm()
-	p.restartPairingLocked()
+	p.announcer.announcedAt = time.Time{}
+	p.downloader.planner.ForgetCandidates()
 }
 
 func (p *Peer) handleWelcome(welcome client.Welcome) {

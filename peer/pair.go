@@ -49,11 +49,15 @@ type pair struct {
 	// ctx ends with the pair, which closes its connection.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
+	// conn is nil until the pair has connected. Only the pair's goroutine uses the field.
+	conn Conn
 	// wakeWriter has capacity 1.
 	wakeWriter     chan struct{}
 	controlLimiter *rate.Limiter
 
 	state pairState
+	// isResuming marks a source on a kept connection, which has a timeout of its own.
+	isResuming bool
 	// stateSince is the time at which state was entered.
 	stateSince time.Time
 	// pieceAt is the time of the last piece. An uploader may cut its rate within a chunk,
@@ -144,17 +148,27 @@ func (r *pair) beginDrainLocked(now time.Time) bool {
 // checkTimeoutLocked ends a pair that has taken too long to connect or to drain.
 func (r *pair) checkTimeoutLocked(now time.Time) {
 	switch elapsed := now.Sub(r.stateSince); {
-	case r.state == pairConnecting && elapsed > pairing.ConnectTimeout:
+	case r.state == pairConnecting && elapsed > pairing.ConnectTimeout && !r.isResuming:
 		r.cancel(fmt.Errorf("no connection after %v", pairing.ConnectTimeout))
 	case r.state == pairDraining && (min(elapsed, now.Sub(r.pieceAt)) > drainTimeout || elapsed > maxDrainTime):
 		r.cancel(fmt.Errorf("connection is still open %v after Goodbye", elapsed))
 	}
 }
 
+// closeOnEnd makes conn the pair's connection, which its end closes unless the cause is errKept.
+func (r *pair) closeOnEnd(conn Conn) {
+	r.conn = conn
+	context.AfterFunc(r.ctx, func() {
+		if !errors.Is(context.Cause(r.ctx), errKept) {
+			_ = conn.Close()
+		}
+	})
+}
+
 // runConnection calls greetLocked, and runs both loops until one returns an
 // error. It returns the first cause.
 func (r *pair) runConnection(conn Conn, greetLocked func(now time.Time), readLoop, writeLoop func(Conn) error) error {
-	context.AfterFunc(r.ctx, func() { _ = conn.Close() })
+	r.closeOnEnd(conn)
 	datagrams, _ := conn.(DatagramConn)
 	r.peer.mutex.Lock()
 	r.probes.datagrams = datagrams

@@ -77,7 +77,7 @@ func (p *Peer) createParts(config *Config) {
 		env: env, cache: p.cache, storeChunk: p.storeChunk,
 		fetches: make(map[manifest.ChunkID]context.CancelFunc), isExternal: config.ExternalOrigin,
 	}
-	p.uploader = &uploader{env: env, cache: p.cache, uploadQueue: uploadQueue{link: cmp.Or(config.Uplink, new(Uplink))}}
+	p.uploader = &uploader{env: env, cache: p.cache, uploadQueue: uploadQueue{link: config.getUplink()}}
 	p.downloader = &downloader{env: env, cache: p.cache, origin: p.origin}
 	p.announcer = &announcer{
 		env: env, cache: p.cache, origin: p.origin, uploader: p.uploader, downloader: p.downloader, broadcastStatusLocked: p.broadcastStatusLocked,
@@ -109,6 +109,9 @@ func (p *Peer) UpdateSettings(settings Settings) error {
 	p.maintainLocked(time.Now())
 	p.mutex.Unlock()
 	p.cache.store.delete(evicted...)
+	if p.connection != nil {
+		p.connection.limitEarlierPeers()
+	}
 	return nil
 }
 
@@ -130,11 +133,15 @@ func (p *Peer) Close(ctx context.Context) error {
 	p.mutex.Lock()
 	p.maintainLocked(time.Now())
 	p.mutex.Unlock()
+	hasConnection := p.connection != nil && !p.isHandedOver()
+	if hasConnection {
+		p.connection.stopEarlierPeers()
+	}
 	defer context.AfterFunc(ctx, p.cancel)()
 	p.pairGoroutines.Wait()
 	p.cancel()
 	p.goroutines.Wait()
-	if p.client == nil {
+	if !hasConnection {
 		return nil
 	}
 	return p.leaveConnection(ctx)
@@ -150,7 +157,8 @@ func (p *Peer) Abort() {
 	p.cancel()
 	p.mutex.Unlock()
 	if p.markClosed() && p.connection != nil {
-		p.connection.detachPeer()
+		p.connection.abortEarlierPeers()
+		p.connection.detachPeer(p)
 	}
 	p.pairGoroutines.Wait()
 	p.goroutines.Wait()
@@ -162,10 +170,14 @@ func (p *Peer) markClosed() bool {
 	defer p.mutex.Unlock()
 	wasOpen := !p.closed
 	p.closed = true
+	p.failReadsLocked()
+	return wasOpen
+}
+
+func (p *Peer) failReadsLocked() {
 	for id := range p.cache.waiters {
 		p.cache.wakeWaitersLocked(id, ErrClosed)
 	}
-	return wasOpen
 }
 
 func (p *Peer) runTicker() {

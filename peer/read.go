@@ -64,6 +64,9 @@ func (p *Peer) SetPlayhead(playTime time.Duration) {
 func (p *Peer) moveCursor(id manifest.ChunkID) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.handedOver {
+		return
+	}
 	now := time.Now()
 	track := &p.title.Tracks()[id.Track]
 	if jumped := p.window.moveTo(id, track, p.cache.computeWindowLengthLocked(track), now); !jumped {
@@ -78,7 +81,7 @@ func (p *Peer) moveCursor(id manifest.ChunkID) {
 // waitForChunk returns nil once id has been cached.
 func (p *Peer) waitForChunk(ctx context.Context, id manifest.ChunkID) error {
 	p.mutex.Lock()
-	if p.closed {
+	if p.closed || p.handedOver {
 		p.mutex.Unlock()
 		return ErrClosed
 	}

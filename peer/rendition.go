@@ -28,9 +28,9 @@ func (d *downloader) switchTrackLocked(now time.Time) {
 }
 
 func (s *source) switchTrackLocked(track uint16, now time.Time) {
-	s.track, s.have, s.isSwitching = track, peerwire.Have{}, true
+	s.track, s.have, s.isSwitching, s.awaitsNextTitle = track, peerwire.Have{}, true, false
 	switch {
-	case s.state == pairDraining:
+	case s.state == pairDraining, s.state == pairConnecting && s.plan.IsKept():
 	case s.state == pairConnecting, !s.areTicketsSufficientLocked(now):
 		s.markMismatchedLocked(now)
 	case s.state == pairActive:
@@ -53,7 +53,7 @@ func (s *source) updateMatchLocked(now time.Time) {
 	case !s.isConnected(), s.state == pairActive && s.have.Bitmap == nil:
 		return
 	case s.plan.IsMismatched():
-		if !playsOtherTrack && s.areTicketsSufficientLocked(now) {
+		if !playsOtherTrack && !s.awaitsNextTitle && s.areTicketsSufficientLocked(now) {
 			s.peer.downloader.planner.MarkMatched(s.plan)
 			s.usefulAt, s.staysEligible = now, false
 		}
@@ -63,22 +63,26 @@ func (s *source) updateMatchLocked(now time.Time) {
 	s.isSwitching = false
 }
 
-// markMismatchedLocked returns the source's slot. It ends a pair whose uploader is unproven, since the
+// markMismatchedLocked returns the source's slot. It ends a new pair whose uploader is unproven, since the
 // chain of such a pair counts against the limit on escrow that the next uploaders need.
 func (s *source) markMismatchedLocked(now time.Time) {
-	planner := s.peer.downloader.planner
 	s.staysEligible = s.staysEligible || s.isSwitching
-	if !s.isProven() {
+	if !s.isProven() && !s.plan.IsKept() {
 		if s.isSwitching {
-			planner.Disconnect(s.plan)
+			s.peer.downloader.planner.Disconnect(s.plan)
 		}
 		s.stopLocked(now)
 		return
 	}
+	s.releaseSlotLocked(!s.isSwitching, now)
+}
+
+// releaseSlotLocked makes the source a mismatched standby source. See pairing.Planner.MarkMismatched for isChurn.
+func (s *source) releaseSlotLocked(isChurn bool, now time.Time) {
 	if !s.plan.IsMismatched() {
 		s.usefulAt = now
 	}
-	planner.MarkMismatched(s.plan, !s.isSwitching, now)
+	s.peer.downloader.planner.MarkMismatched(s.plan, isChurn, now)
 	if s.state == pairActive {
 		s.state, s.stateSince, s.have = pairStandby, now, peerwire.Have{}
 		s.sendLocked(&peerwire.ReleaseSlot{})

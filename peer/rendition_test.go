@@ -32,12 +32,26 @@ const (
 )
 
 func buildLadderChunk(name string, id manifest.ChunkID) []byte {
-	return fmt.Appendf(nil, "%-*s", ladderChunkSize, fmt.Sprint(name, id))
+	data := make([]byte, ladderChunkSize)
+	copy(data, fmt.Sprint(name, id))
+	return data
 }
+
+// ladderFiles maps the arguments of buildLadderTitle to the title's files, which all tests share.
+var ladderFiles sync.Map
 
 // buildLadderTitle returns a title with three renditions, each of chunkCount chunks of one second.
 func buildLadderTitle(t *testing.T, name string, chunkCount uint32) *manifest.Title {
-	files, key := fstest.MapFS{}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	getFiles, _ := ladderFiles.LoadOrStore(fmt.Sprint(name, chunkCount), sync.OnceValue(func() fstest.MapFS {
+		return publishLadderTitle(t, name, chunkCount, key)
+	}))
+	source := manifest.FileSource{FS: getFiles.(func() fstest.MapFS)()}
+	return testutil.Must(manifest.Open(t.Context(), source, name, []ed25519.PublicKey{key.Public().(ed25519.PublicKey)}))
+}
+
+func publishLadderTitle(t *testing.T, name string, chunkCount uint32, key ed25519.PrivateKey) fstest.MapFS {
+	files := fstest.MapFS{}
 	writeFile := func(path string, data []byte) error {
 		files[path] = &fstest.MapFile{Data: data}
 		return nil
@@ -55,8 +69,7 @@ func buildLadderTitle(t *testing.T, name string, chunkCount uint32) *manifest.Ti
 		}
 	}
 	testutil.Must(builder.Finish(key))
-	publicKeys := []ed25519.PublicKey{key.Public().(ed25519.PublicKey)}
-	return testutil.Must(manifest.Open(t.Context(), manifest.FileSource{FS: files}, name, publicKeys))
+	return files
 }
 
 // ladderPlayer reads one chunk a second of the track that the test selects, and checks its bytes.

@@ -53,6 +53,8 @@ type sink struct {
 	unpaidSlotTime time.Duration
 	// refusedSince is when the payee first refused a reservation since the last token or transfer, or zero.
 	refusedSince time.Time
+	// isKept is set once the Peer has agreed to the downloader's Keep. Only the reader writes it, before settled is closed.
+	isKept bool
 	// settled is closed by the downloader's Settled.
 	settled chan struct{}
 }
@@ -72,7 +74,7 @@ func (s *sink) stopLocked(now time.Time) {
 }
 
 // release removes the ended pair from the Peer and finalizes its chains.
-func (s *sink) release() {
+func (s *sink) release(cause error) {
 	p := s.peer
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -82,7 +84,9 @@ func (s *sink) release() {
 	if s.transfer != nil {
 		s.finishTransferLocked(false)
 	}
-	s.payee.Close()
+	if !s.keepLocked(cause) {
+		s.payee.Close()
+	}
 }
 
 // readMessages handles the downloader's messages until the connection ends.
@@ -101,7 +105,9 @@ func (s *sink) readMessages(conn Conn) error {
 		}
 		if message.Type() == peerwire.TypeSettled {
 			// The downloader closes the connection once it has the confirmation, which a close here could discard.
-			close(s.settled)
+			if close(s.settled); s.isKept {
+				return nil
+			}
 			_, _ = io.Copy(io.Discard, conn) // The drain has a timeout.
 			return errStopped
 		}
@@ -118,6 +124,9 @@ func (s *sink) writeGoodbye(conn Conn, messages []byte) error {
 		return nil
 	case <-s.settled:
 		_, err := conn.Write(protocol.AppendMessage(nil, 0, &peerwire.Settled{}))
+		if err == nil && s.isKept {
+			return errKept
+		}
 		return err
 	}
 }
@@ -167,6 +176,8 @@ func (s *sink) handleMessage(message protocol.Message) (err error) {
 	case *peerwire.Interest:
 		s.grantSlotLocked(now)
 		err = s.subscribeLocked(message, now)
+	case *peerwire.Keep:
+		s.agreeToKeepLocked()
 	case *peerwire.ReleaseSlot:
 		s.releaseSlotLocked(now)
 	case *peerwire.Request:

@@ -70,6 +70,10 @@ type source struct {
 	isSwitching bool
 	// contendedTime is the time since the last delivery in which requests competed with loads from the origin.
 	contendedTime time.Duration
+	// awaitsNextTitle marks a mismatched source of a Peer that has all of its title.
+	awaitsNextTitle bool
+	// kept is nil unless the source is draining for a HandOver.
+	kept *keptSource
 	// isStalled is true once endIfStalledLocked has ended the pair.
 	isStalled bool
 	// isReceiving is true from the first piece of a chunk until its payment.
@@ -172,10 +176,14 @@ func (p *Peer) startSourceLocked(plan *pairing.Pair, now time.Time) {
 		pair:       p.newPair(plan.Handle.Account, p.window.cursor.Track, now),
 		offerState: offerState{answer: make(chan []byte, 1)}, plan: plan, delay: initialDelay, introducer: findIntroducer(plan),
 	}
-	plan.Link, p.downloader.sources = s, append(p.downloader.sources, s)
 	transport := p.findTransport(plan.Transports)
+	connect := func() (Conn, error) { return s.connect(transport) }
+	if kept, isKept := plan.Link.(*keptSource); isKept {
+		s.isResuming, connect = true, func() (Conn, error) { return s.resume(kept) }
+	}
+	plan.Link, p.downloader.sources = s, append(p.downloader.sources, s)
 	p.pairGoroutines.Go(func() {
-		conn, err := s.connect(transport)
+		conn, err := connect()
 		if err == nil {
 			err = s.runConnection(conn, s.greetLocked, s.readMessages, s.writeMessages)
 		}
@@ -225,7 +233,7 @@ func (s *source) release(cause error) {
 	}
 	s.handleOutcomeLocked(cause, now)
 	switch {
-	case s.plan.Payer == nil:
+	case s.kept != nil && s.kept.finishDrainLocked(s, cause), s.plan.Payer == nil:
 	case s.isSettled || orderly && !s.finished:
 		s.plan.Payer.Close()
 	default:
@@ -245,10 +253,13 @@ func (s *source) writeMessages(conn Conn) error {
 		}
 		s.peer.mutex.Lock()
 		messages = s.takeOutboxLocked(messages)
-		finished := s.finished
+		finished, kept := s.finished, s.kept
 		s.peer.mutex.Unlock()
 		if err := writeQueued(conn, messages); err != nil {
 			return err
+		}
+		if finished && kept != nil {
+			close(kept.settledSent)
 		}
 		if finished {
 			return nil
@@ -277,7 +288,7 @@ func (s *source) maintainLocked(bufferLow bool, now time.Time) {
 		idleTimeout *= scarceIdleFactor
 	}
 	if now.Sub(s.deliveredAt) > idleTimeout || now.Sub(s.usefulAt) > p.policy.IdleTimeout/4 {
-		s.stopLocked(now)
+		s.stopIdleLocked(now)
 	} else if p.window.cursor.Index-s.interestStart >= interestStep {
 		s.subscribeLocked()
 	}

@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -37,6 +38,9 @@ func (s *source) readMessages(conn Conn) error {
 			err = s.receivePiece(conn, piece, &current)
 		} else {
 			err = s.handleMessage(message, &current)
+		}
+		if errors.Is(err, errKept) {
+			return s.kept.waitForWriter(s.ctx)
 		}
 		if err != nil {
 			return err
@@ -101,6 +105,11 @@ func (s *source) handleMessage(message protocol.Message, current *assembly) erro
 	case *peerwire.Echo:
 		s.recordEchoLocked(message, now)
 		return nil
+	case *peerwire.Keep:
+		if s.kept == nil {
+			return fmt.Errorf("%w: Keep that was not asked for", peerwire.ErrViolation)
+		}
+		s.kept.isConfirmed = true
 	case *peerwire.Goodbye:
 		if current.chunk != nil {
 			return fmt.Errorf("%w: Goodbye within chunk %d", peerwire.ErrViolation, current.chunk.ID.Index)
@@ -114,7 +123,9 @@ func (s *source) handleMessage(message protocol.Message, current *assembly) erro
 		if !s.finished {
 			return fmt.Errorf("%w: Settled before Goodbye", peerwire.ErrViolation)
 		}
-		s.isSettled = true
+		if s.isSettled = true; s.kept != nil && s.kept.isConfirmed {
+			return errKept
+		}
 		return errStopped
 	default:
 		return fmt.Errorf("%w: uploader sent message type %d", peerwire.ErrViolation, message.Type())

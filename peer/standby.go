@@ -85,7 +85,9 @@ func (s *source) maintainStandbyLocked(now time.Time) {
 	if s.plan.SpareKbps > 0 && p.downloader.canOfferLocked(now) {
 		s.usefulAt = now
 	}
-	if now.Sub(s.usefulAt) > s.getStandbyTimeout() || s.isStatusOverdue(now) {
+	if s.isStatusOverdue(now) {
 		s.stopLocked(now)
+	} else if now.Sub(s.usefulAt) > s.getStandbyTimeout() {
+		s.stopIdleLocked(now)
 	}
 }

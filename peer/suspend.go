@@ -17,7 +17,15 @@ func (p *Peer) Suspend() {
 	if p.client == nil {
 		return
 	}
+	p.connection.suspendEarlierPeers()
+	p.suspendPairs()
+	p.connection.kept.endAll()
+	p.client.Suspend()
+}
+
+func (p *Peer) suspendPairs() {
 	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	p.suspended = true
 	for _, s := range p.downloader.sources {
 		s.cancel(errSuspended)
@@ -28,8 +36,6 @@ func (p *Peer) Suspend() {
 	// Leaving the swarm shares the frame of the final redemptions.
 	p.announcer.announced = client.Announce{}
 	p.announcer.sendAnnounceLocked()
-	p.mutex.Unlock()
-	p.client.Suspend()
 }
 
 // Resume joins the swarm again after Suspend.

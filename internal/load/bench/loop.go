@@ -61,7 +61,7 @@ func startEventLoop(recorder *measure.Recorder) *eventLoop {
 // getSwarm returns the swarm with name, which it creates if there is none.
 func (l *eventLoop) getSwarm(name string) *swarm {
 	if l.swarms[name] == nil {
-		l.swarms[name] = newSwarm()
+		l.swarms[name] = newSwarm(name)
 	}
 	return l.swarms[name]
 }

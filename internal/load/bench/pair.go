@@ -160,8 +160,9 @@ func (p *pair) stealChunks(now time.Time) bool {
 	return result.Gain > 0
 }
 
+// closeUnconnected ends an offer that has failed. The timeout of a pair's offer may outlast its first title.
 func (p *pair) closeUnconnected(now time.Time) {
-	if !p.isConnected {
+	if !p.isConnected && !p.plan.IsKept() {
 		p.close(now, false)
 	}
 }
@@ -175,17 +176,23 @@ func (p *pair) close(now time.Time, isUploaderGone bool) {
 	}
 }
 
+func (p *pair) leaveSlot(now time.Time) {
+	if p.slot == nil {
+		return
+	}
+	if p.slot.pair = nil; p.downloader.countsAsLoad() {
+		p.slot.emptiedAt = now
+	}
+	p.slot = nil
+	p.downloader.countDueSlots(now)
+}
+
 // release ends on both sides a pair that the planner no longer has, and empties its slot.
 func (p *pair) release(now time.Time, isUploaderGone bool) {
 	v := p.downloader
 	p.isClosed = true
 	delete(v.loop.offers, p.offerID)
-	if p.slot != nil {
-		if p.slot.pair = nil; v.countsAsLoad() {
-			p.slot.emptiedAt = now
-		}
-		v.countDueSlots(now)
-	}
+	p.leaveSlot(now)
 	switch payer := p.plan.Payer; {
 	case payer == nil:
 	case isUploaderGone:

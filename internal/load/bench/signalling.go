@@ -49,13 +49,13 @@ func (v *viewer) appendIntroductions(candidates []pairing.Candidate, asker *view
 	for offset, start := 0, v.random.IntN(pairCount); offset < pairCount && len(candidates) < pairing.MaxIntroductions; offset++ {
 		var neighbour *viewer
 		if index := (start + offset) % pairCount; index >= len(v.slots) {
-			if upload := v.uploads[index-len(v.slots)]; upload.paidCount > 0 {
+			if upload := v.uploads[index-len(v.slots)]; upload.paidCount > 0 && upload.isConnected {
 				neighbour = upload.downloader
 			}
 		} else if download := v.slots[index].pair; download != nil && download.paidCount > 0 {
 			neighbour = download.uploader
 		}
-		if neighbour != nil && neighbour != asker && neighbour.rank != unranked && neighbour.ticket != nil {
+		if neighbour != nil && neighbour != asker && neighbour.swarm == asker.swarm && neighbour.rank != unranked && neighbour.ticket != nil {
 			candidate := pairing.Candidate{Ticket: &neighbour.ticket.Ticket}
 			candidate.Handle.Account, candidate.SpareKbps = neighbour.account, neighbour.spareKbps
 			candidates = append(candidates, candidate)
@@ -75,6 +75,10 @@ func (v *viewer) isNeighbourOf(other *viewer) bool {
 }
 
 func (v *viewer) Connect(plan *pairing.Pair) {
+	if plan.IsKept() {
+		plan.Link.(*pair).startResuming(time.Now())
+		return
+	}
 	p := &pair{downloader: v, plan: plan}
 	plan.Link = p
 	if plan.Relay != nil {
@@ -97,7 +101,7 @@ func (v *viewer) Connect(plan *pairing.Pair) {
 func (p *pair) relayOffer(relay *pair, uploader *viewer) {
 	loop, roundTrip := p.downloader.loop, p.downloader.driver.options.ViewerRoundTrip
 	loop.runAfter(2*roundTrip, func(now time.Time) {
-		if p.isClosed || relay.isClosed || uploader.swarm != p.downloader.swarm || !relay.uploader.isNeighbourOf(uploader) {
+		if p.isClosed || relay.isClosed || !uploader.servesSwarm(p.downloader.swarm) || !relay.uploader.isNeighbourOf(uploader) {
 			p.closeUnconnected(now)
 			return
 		}
@@ -124,10 +128,7 @@ func (v *viewer) handleSignal(signal client.Signal, offerID uint64, now time.Tim
 	p := v.loop.offers[offerID]
 	switch signal.Kind { //nolint:exhaustive // The other kinds all refuse an offer.
 	case client.SignalOffer:
-		if v.swarm == nil {
-			return // Between two titles, the shipped connection has no peer that could answer.
-		}
-		if p != nil && p.downloader.swarm != v.swarm {
+		if p != nil && !v.servesSwarm(p.downloader.swarm) {
 			_ = v.client.SendSignal(signal.Peer, client.SignalDecline, nil) // Without it, the offer times out.
 			return
 		}
@@ -159,24 +160,27 @@ func (p *pair) handleAnswer() {
 		return
 	}
 	v.loop.runAfter(options.ConnectDelay+options.ViewerRoundTrip, func(now time.Time) {
-		if p.isClosed {
-			return
+		if !p.isClosed {
+			p.markConnected(now)
 		}
-		peer := p.plan.Peer
-		if ticket := p.uploader.ticket; ticket != nil {
-			peer = ticket.Peer
-		}
-		p.isConnected = true
-		v.planner.MarkConnected(p.plan, p.uploader.client.Handle(), peer)
-		p.passCommitments(now)
 	})
+}
+
+func (p *pair) markConnected(now time.Time) {
+	peer := p.plan.Peer
+	if ticket := p.uploader.ticket; ticket != nil {
+		peer = ticket.Peer
+	}
+	p.isConnected = true
+	p.downloader.planner.MarkConnected(p.plan, p.uploader.client.Handle(), peer)
+	p.passCommitments(now)
 }
 
 // Activate is granted after one round trip: the workload sets no limit on upload slots.
 func (v *viewer) Activate(plan *pairing.Pair) {
 	p := plan.Link.(*pair)
 	v.loop.runAfter(v.driver.options.ViewerRoundTrip, func(now time.Time) {
-		p.isGranted = true
+		p.isGranted = p.isGranted || p.plan == plan // The pair may have left its title meanwhile.
 		p.takeSlot(now)
 	})
 }

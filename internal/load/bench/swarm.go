@@ -1,9 +1,13 @@
 package bench
 
-import "github.com/novellastream/chunkpay/payword"
+import (
+	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
+)
 
 // swarm is the viewers of one title in this process.
 type swarm struct {
+	digest protocol.TitleDigest
 	// uploaders holds the viewers that can upload, have logged in and have not exited.
 	uploaders map[payword.AccountID]*viewer
 	// ranking lists the same viewers. The index is the Zipf rank.
@@ -12,7 +16,9 @@ type swarm struct {
 
 const unranked = -1
 
-func newSwarm() *swarm { return &swarm{uploaders: map[payword.AccountID]*viewer{}} }
+func newSwarm(name string) *swarm {
+	return &swarm{digest: protocol.DigestTitle(name), uploaders: map[payword.AccountID]*viewer{}}
+}
 
 func (s *swarm) addUploader(uploader *viewer) {
 	uploader.rank, s.uploaders[uploader.account] = len(s.ranking), uploader

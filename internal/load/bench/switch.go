@@ -1,47 +1,89 @@
 package bench
 
 import (
-	"context"
+	"slices"
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/viewer/pairing"
 )
 
-// SwitchTitle does what a page does with its peer.Connection: it closes one peer.Peer, and
-// starts the next once it has the new title's manifest, a round trip later.
-func (v *viewer) SwitchTitle(ctx context.Context, title int32) (waitRedeemed func() error) {
-	v.post(func(now time.Time) {
-		v.endTitle(now)
-		switchCount := v.switchCount
-		v.loop.runAfter(v.driver.options.ViewerRoundTrip, func(now time.Time) {
-			if !v.isStopped && v.switchCount == switchCount {
-				v.startTitle(v.driver.FormatSwarm(title), now)
-			}
-		})
-	})
-	return func() error {
-		v.loop.call(func(time.Time) {}) // The end of the title precedes this event.
-		return v.client.Flush(ctx)
+// resumeRoundTripCount is the number of round trips in which a kept pair drains and names its new title.
+const resumeRoundTripCount = 3
+
+// prepareNextTitle is peer.Connection.PrepareTitle, which takes effect with the ticket of the current title.
+func (v *viewer) prepareNextTitle() {
+	if next, hasNext := v.session.FindNextTitle(v.title); hasNext {
+		_ = v.client.PrepareTitle(v.driver.FormatSwarm(next)) // The name is valid.
 	}
 }
 
-// endTitle is peer.Peer.Close on a shared connection: no pair and no chain outlives it.
-// The slots remain, since the workload gives the viewer as many pairs in the next title.
-func (v *viewer) endTitle(now time.Time) {
-	v.announce(now)
-	v.leaveSwarm(false, now)
-	_ = v.client.Announce(client.Announce{}) // An empty title is valid.
-	v.client.EndPairs()
-	v.switchCount++
-	v.position, v.positionAt, v.initialHeldCount = 0, now, 0
+// SwitchTitle is peer.Peer.HandOver, and the start of the next Peer once it has the title's manifest.
+func (v *viewer) SwitchTitle(title int32) (waitForEarlierTitle func()) {
+	v.post(func(time.Time) {
+		v.loop.runAfter(v.driver.options.ViewerRoundTrip, func(now time.Time) {
+			if !v.isStopped {
+				v.changeTitle(title, now)
+			}
+		})
+	})
+	return func() {}
 }
 
-// startTitle is peer.New and its first read. Only the client remembers the earlier title.
-func (v *viewer) startTitle(swarmName string, now time.Time) {
-	v.swarm, v.swarmName = v.loop.getSwarm(swarmName), swarmName
-	v.planner, v.ticket, v.unreachable = pairing.NewPlanner(v, v.client), nil, nil
+// changeTitle leaves the viewer's uploads as they are, since its earlier Peer keeps serving them.
+// The slots remain too, since the workload gives the viewer as many pairs in the next title.
+func (v *viewer) changeTitle(title int32, now time.Time) {
+	v.announce(now)
+	v.swarm.removeUploader(v)
+	handover := v.planner.HandOver()
+	for _, plan := range handover.Pairs {
+		p := plan.Link.(*pair)
+		p.plan, p.isConnected, p.isGranted = plan, false, false
+		p.leaveSlot(now)
+	}
+	v.client.RequestGenerators()
+
+	v.title, v.swarmName = title, v.driver.FormatSwarm(title)
+	v.earlierSwarm, v.swarm = v.swarm, v.loop.getSwarm(v.swarmName)
+	v.position, v.positionAt, v.initialHeldCount = 0, now, 0
+	v.planner, v.ticket = pairing.NewPlanner(v, v.client), nil
 	v.addToUploaders()
 	v.announce(now)
+	v.planner.Adopt(handover, v.getDemand().SlotCount, now)
 	v.updatePairs(now)
+}
+
+// servesSwarm reports whether the viewer accepts offers from the viewers of other.
+func (v *viewer) servesSwarm(other *swarm) bool { return v.swarm == other || v.earlierSwarm == other }
+
+// startResuming follows the steps of a kept pair of package peer.
+func (p *pair) startResuming(now time.Time) {
+	v, plan, deadline := p.downloader, p.plan, now.Add(pairing.KeptTimeout)
+	title, earlierTitle := v.swarm.digest, v.earlierSwarm.digest
+	var poll func(now time.Time)
+	poll = func(now time.Time) {
+		if p.isClosed || p.plan != plan {
+			return
+		}
+		tickets := slices.DeleteFunc(p.uploader.client.ListGeneratorTickets(), func(ticket *client.Ticket) bool {
+			return ticket.Ticket.Title == earlierTitle
+		})
+		hasTitle := slices.ContainsFunc(tickets, func(ticket *client.Ticket) bool { return ticket.Ticket.Title == title })
+		switch {
+		case now.After(deadline), len(tickets) > 0 && !hasTitle:
+			p.close(now, false)
+			return
+		case len(tickets) == 0:
+			v.planner.MarkUnexpected(plan)
+		case v.ticket == nil:
+		case p.uploader.swarm == v.swarm && p.uploader.ticket != nil:
+			p.markConnected(now)
+			return
+		default:
+			v.planner.MarkExpected(plan)
+		}
+		v.isComplete = false
+		v.loop.runAfter(pairing.KeptPollInterval, poll)
+	}
+	v.loop.runAfter(resumeRoundTripCount*v.driver.options.ViewerRoundTrip, poll)
 }

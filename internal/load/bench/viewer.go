@@ -47,10 +47,11 @@ type viewer struct {
 	// unpaidDownloadLimiter is nil unless the viewer is a nonpayer.
 	unpaidDownloadLimiter *rate.Limiter
 
-	// swarmName is that of swarm. It is empty, and swarm nil, between two titles.
+	// title and swarmName are those of swarm. swarmName is empty, and swarm nil, once the viewer has left.
+	title     int32
 	swarmName string
-	// switchCount is the number of titles that the viewer has ended.
-	switchCount int32
+	// earlierSwarm is that of the viewer's previous title, or nil.
+	earlierSwarm *swarm
 	// account is zero, and ticket nil, until the gateway has named them.
 	account   payword.AccountID
 	ticket    *client.Ticket
@@ -108,7 +109,7 @@ func (s *slot) precedes(other *slot) bool {
 func startViewer(d *driver, loop *eventLoop, session *harness.Session) (*viewer, error) {
 	now := time.Now()
 	v := &viewer{
-		driver: d, loop: loop, session: session, swarmName: session.Swarm, rank: unranked, spareKbps: uint32(session.Upload.UploadMbps * 1000),
+		driver: d, loop: loop, session: session, title: session.Title, swarmName: session.Swarm, rank: unranked, spareKbps: uint32(session.Upload.UploadMbps * 1000),
 		random:   rand.New(rand.NewPCG(uint64(d.Workload.Seed), uint64(session.Index)<<32|uint64(session.Position))),
 		position: session.Position, positionAt: now, isHonest: session.Behavior == workload.Honest, isFunded: session.IsFunded,
 	}
@@ -224,6 +225,7 @@ func (v *viewer) addToUploaders() {
 func (v *viewer) handleTicket(ticket *client.Ticket, now time.Time) {
 	if ticket.Ticket.Title == protocol.DigestTitle(v.swarmName) {
 		v.ticket = ticket
+		v.prepareNextTitle()
 		v.updatePairs(now)
 	}
 }

@@ -37,8 +37,8 @@ type account struct {
 	isFunded   bool
 	// reloadsWallet is set if the schedule has a Return of the viewer.
 	reloadsWallet bool
-	// switchesTitle is set if the schedule has a Switch of the viewer, which updates Title.
-	switchesTitle bool
+	// episodes holds the titles of the viewer's Switch actions, each of which updates Title.
+	episodes []int32
 	// wallet is nil before the first session and after an orderly exit.
 	wallet *client.MemoryStore
 }
@@ -94,7 +94,9 @@ func (g *generator) fundAccounts(ctx context.Context, idleCount int) error {
 	for _, action := range g.Part.Actions {
 		a := g.accounts[action.Viewer]
 		a.reloadsWallet = a.reloadsWallet || action.Kind == schedule.Return
-		a.switchesTitle = a.switchesTitle || action.Kind == schedule.Switch
+		if action.Kind == schedule.Switch {
+			g.recordEpisode(a, action.Title)
+		}
 	}
 	if err := checkResults(g.admin.Deposit(ctx, deposits)); err != nil {
 		return fmt.Errorf("fund the viewers: %w", err)

@@ -94,9 +94,9 @@ type Viewer interface {
 	Client() *client.Client
 	// Seek jumps to a chunk, without blocking.
 	Seek(position uint32)
-	// SwitchTitle ends the current title as a page does, and plays title from its start with the same client.
-	// It does not block. The result waits until the earlier title's tokens are redeemed, or ctx ends.
-	SwitchTitle(ctx context.Context, title int32) (waitRedeemed func() error)
+	// SwitchTitle hands the current title over as a page does, and plays title from its start with the same client.
+	// It does not block. The result waits until the viewer has stopped serving the earlier title.
+	SwitchTitle(title int32) (waitForEarlierTitle func())
 	// Linger stops playback, and returns when the shipped peer would stop uploading, or when ctx ends. Leave follows.
 	Linger(context.Context)
 	// Leave ends the session and closes the client, which redeems what it holds.
@@ -121,8 +121,8 @@ type Session struct {
 	DueAt time.Time
 	// IsFunded reports whether the account can pay for the whole run.
 	IsFunded bool
-	// SwitchesTitle is set if the schedule has a schedule.Switch of the viewer.
-	SwitchesTitle bool
+	// FindNextTitle returns the episode that follows title, if the schedule has one. The viewer need not reach it.
+	FindNextTitle func(title int32) (next int32, hasNext bool)
 	// Client is complete but for Handlers. Its Observer feeds the Recorder and the
 	// Book, and its Dialer is a *client.TLSDialer.
 	Client client.Config

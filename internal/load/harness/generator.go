@@ -36,6 +36,8 @@ const (
 
 // generator runs one part of the schedule in this process.
 type generator struct {
+	// firstEpisodes maps a title to the first episode that follows it.
+	firstEpisodes map[int32]int32
 	Environment
 	job          *job
 	driver       Driver
@@ -190,7 +192,7 @@ func (g *generator) playActions(ctx, runContext context.Context, start time.Time
 		case schedule.Seek:
 			slot.Load().viewer.Seek(action.Position)
 		case schedule.Switch:
-			slot.Load().switchTitle(ctx, action.Title, dueAt)
+			slot.Load().switchTitle(action.Title, dueAt)
 		case schedule.Disconnect:
 			slot.Load().disconnect(ctx, dueAt.Add(action.For))
 		case schedule.Prepare:

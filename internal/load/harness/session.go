@@ -2,7 +2,6 @@ package harness
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"net"
 	"sync/atomic"
@@ -117,7 +116,7 @@ func (g *generator) newSession(action schedule.Action, dueAt time.Time) (*sessio
 	return s, &Session{
 		Viewer: a.Viewer, Upload: g.Workload.UploadClasses[a.Class], Swarm: g.getSwarmName(a.Title),
 		Position: action.Position, Played: action.For, Kind: action.Kind, DueAt: dueAt, IsFunded: a.isFunded,
-		SwitchesTitle: a.switchesTitle, Client: configuration,
+		FindNextTitle: s.findNextTitle, Client: configuration,
 		IsCutOff:              s.isCutOff,
 		AddPendingRedemptions: func(count int) { s.otherPendingCount += count },
 	}
@@ -144,20 +143,11 @@ func (s *session) leave(ctx context.Context) {
 }
 
 // switchTitle starts the next episode, to which the account also returns after an abrupt exit.
-func (s *session) switchTitle(ctx context.Context, title int32, dueAt time.Time) {
-	g, startedAt := s.generator, time.Now()
+func (s *session) switchTitle(title int32, dueAt time.Time) {
 	s.account.Title = title
 	s.titleStartedAt.Store(&dueAt)
-	g.Recorder.AddCountAt(dueAt, measure.TitleSwitches, 1)
-	waitRedeemed := s.viewer.SwitchTitle(ctx, title)
-	g.exits.Go(func() {
-		// If the session has ended meanwhile, its exit records the outcome.
-		if err := waitRedeemed(); err != nil && !errors.Is(err, client.ErrClosed) {
-			g.Logger.Debug("viewer did not redeem its earlier title", "account", s.account.record.ID(), "error", err)
-			s.account.record.RecordUnknownOutcome()
-		}
-		s.account.record.RecordTitleSwitch(startedAt)
-	})
+	s.generator.Recorder.AddCountAt(dueAt, measure.TitleSwitches, 1)
+	s.generator.exits.Go(s.viewer.SwitchTitle(title))
 }
 
 func (s *session) abort() {

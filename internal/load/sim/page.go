@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -11,9 +10,6 @@ import (
 	"github.com/novellastream/chunkpay/internal/load/schedule"
 	"github.com/novellastream/chunkpay/peer"
 )
-
-// handoverPollInterval is the period at which the next peer asks for a connection whose peer has not begun to close.
-const handoverPollInterval = time.Millisecond
 
 // page implements harness.Viewer. Like a page of the npm package, it has one viewer for each
 // title in turn, and they share one client.
@@ -46,18 +42,18 @@ func (p *page) Abort() {
 	p.waitForViewer().abort()
 }
 
-// SwitchTitle closes the peer, which ends its pairs and drops its chunks. The next one starts on the same
-// connection without waiting for the redemptions. The device keeps its uplink, its seeder and the seeded chunks.
-func (p *page) SwitchTitle(ctx context.Context, title int32) (waitRedeemed func() error) {
+// SwitchTitle hands the peer over to the next one. The device keeps its uplink, its seeder and the seeded chunks.
+func (p *page) SwitchTitle(title int32) (waitForEarlierTitle func()) {
 	requestedAt, previous := time.Now(), p.waitForViewer()
 	previous.stopPlayback()
 	previous.recordPlayback(false)
 	if previous.seeder != nil {
 		previous.seeder.SetPlayer(nil)
 	}
+	closed := previous.peer.HandOver()
 	session := *previous.session
 	session.Kind, session.Title, session.Position, session.DueAt = schedule.Switch, title, 0, requestedAt
-	p.waitForViewer = runInBackground(func() *viewer {
+	p.waitForViewer = sync.OnceValue(func() *viewer {
 		next, err := previous.driver.startTitle(&session, previous)
 		if err != nil {
 			previous.driver.environment.Abort(fmt.Errorf("switch to title %d: %w", title, err))
@@ -65,33 +61,26 @@ func (p *page) SwitchTitle(ctx context.Context, title int32) (waitRedeemed func(
 		}
 		return next
 	})
-	return runInBackground(func() error {
-		defer previous.recordTitle()
-		return previous.peer.Close(ctx)
-	})
-}
-
-// runInBackground starts run, and returns a function that waits for its result.
-func runInBackground[Result any](run func() Result) (waitForResult func() Result) {
-	waitForResult = sync.OnceValue(run)
-	go waitForResult()
-	return waitForResult
-}
-
-// startPeer creates the viewer's peer. If the session switches its title, the connection outlives that peer.
-func (v *viewer) startPeer(config peer.Config) (err error) {
-	if v.session.SwitchesTitle && config.Client != nil {
-		if v.connection == nil {
-			if v.connection, err = peer.Connect(*config.Client); err != nil {
-				return err
-			}
-		}
-		config.Client, config.Connection = nil, v.connection
+	go p.waitForViewer()
+	return func() {
+		<-closed
+		previous.recordTitle()
 	}
-	for {
-		if v.peer, err = peer.New(config); !errors.Is(err, peer.ErrConnectionInUse) {
+}
+
+// startPeer creates the viewer's peer. If an episode follows its title, the connection outlives that peer.
+func (v *viewer) startPeer(config peer.Config) (err error) {
+	next, hasNext := v.session.FindNextTitle(v.session.Title)
+	if hasNext && config.Client != nil && v.connection == nil {
+		if v.connection, err = peer.Connect(*config.Client); err != nil {
 			return err
 		}
-		time.Sleep(handoverPollInterval)
 	}
+	if v.connection != nil {
+		config.Client, config.Connection = nil, v.connection
+	}
+	if v.peer, err = peer.New(config); err != nil || !hasNext || v.connection == nil {
+		return err
+	}
+	return v.connection.PrepareTitle(v.driver.formatSwarm(next))
 }

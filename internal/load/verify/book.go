@@ -57,7 +57,7 @@ type Account struct {
 	observations []observation
 	// isUncertain is set once a request of the account may have lost its reply.
 	isUncertain bool
-	// exits lists the account's orderly exits and its switches of title.
+	// exits lists the account's orderly exits.
 	exits []exit
 	// walletCount is the number of redemptions that the last session left in the wallet.
 	walletCount int

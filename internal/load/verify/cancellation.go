@@ -10,31 +10,13 @@ import (
 const maxCancellationDelay = 30 * time.Second
 
 // exit is the span in which a viewer leaves its swarm in order, as offsets from Book.epoch.
-type exit struct {
-	start, end time.Duration
-	// isTitleSwitch is set if the session continues with another title.
-	isTitleSwitch bool
-}
-
-// RecordTitleSwitch records that a session ended its title at startedAt, and has now redeemed that
-// title's tokens. It has released its chains and retired its handle, as at an exit.
-func (a *Account) RecordTitleSwitch(startedAt time.Time) {
-	a.book.mutex.Lock()
-	defer a.book.mutex.Unlock()
-	a.exits = append(a.exits, exit{start: startedAt.Sub(a.book.epoch), end: time.Since(a.book.epoch), isTitleSwitch: true})
-}
+type exit struct{ start, end time.Duration }
 
 // isCancellableByGateway reports whether a gateway may have cancelled unused, a chain that the account pays, without a reply
 // to any client. That takes the exit of the session that opened it, and by then that of the payee's session which had its handle.
 func (a *Account) isCancellableByGateway(unused *Chain) bool {
 	payee := a.book.accountList[unused.payee]
-	// A chain that opens during a switch may be of either title, so the later exit bounds its release.
-	index := slices.IndexFunc(a.exits, func(payerExit exit) bool {
-		if payerExit.isTitleSwitch {
-			return payerExit.start >= unused.openedAt
-		}
-		return payerExit.end >= unused.openedAt
-	})
+	index := slices.IndexFunc(a.exits, func(payerExit exit) bool { return payerExit.end >= unused.openedAt })
 	if payee == nil || index < 0 {
 		return false
 	}

@@ -14,9 +14,6 @@ import (
 func TestUnseenRefundNeedsTheExitsOfTheChainsOwnSessions(t *testing.T) {
 	exitPayer := func(f *fixture) { f.payer.RecordExit(time.Now(), 0) }
 	exitPayee := func(f *fixture) { f.payee.RecordExit(time.Now(), 0) }
-	switchPayer := func(f *fixture) { f.payer.RecordTitleSwitch(time.Now()) }
-	switchPayee := func(f *fixture) { f.payee.RecordTitleSwitch(time.Now()) }
-	switchPayerBeforeOpen := func(f *fixture) { f.payer.RecordTitleSwitch(time.Now().Add(-2 * time.Second)) }
 	openUnused := func(f *fixture) { f.terms.Chain.Sequence = 1; f.book.RecordOpened(&f.terms) }
 	waitPastCancellation := func(*fixture) { time.Sleep(maxCancellationDelay) }
 	useNewHandle := func(f *fixture) {
@@ -31,17 +28,13 @@ func TestUnseenRefundNeedsTheExitsOfTheChainsOwnSessions(t *testing.T) {
 		steps                  []func(*fixture)
 		expectedViolationCount int64
 	}{
-		"both switch their title":          {[]func(*fixture){openUnused, switchPayee, switchPayer}, 0},
-		"only the payer switches":          {[]func(*fixture){openUnused, switchPayer}, 1},
-		"payee switches after the one try": {[]func(*fixture){openUnused, switchPayer, waitPastCancellation, switchPayee, exitPayer}, 1},
-		"open during the payer's switch":   {[]func(*fixture){openUnused, switchPayerBeforeOpen, waitPastCancellation, exitPayee, exitPayer}, 0},
-		"payee leaves first":               {[]func(*fixture){openUnused, exitPayee, waitPastCancellation, exitPayer}, 0},
-		"payer leaves first":               {[]func(*fixture){openUnused, exitPayer, exitPayee}, 0},
-		"open under a retired handle":      {[]func(*fixture){exitPayee, openUnused, exitPayer}, 0},
-		"both have returned":               {[]func(*fixture){exitPayer, exitPayee, openUnused}, 1},
-		"handle of the returned payee":     {[]func(*fixture){exitPayee, useNewHandle, openUnused, exitPayer}, 1},
-		"payee leaves after the one try":   {[]func(*fixture){openUnused, exitPayer, waitPastCancellation, exitPayee}, 1},
-		"payer's later session ends late":  {[]func(*fixture){openUnused, exitPayer, waitPastCancellation, exitPayee, exitPayer}, 1},
+		"payee leaves first":              {[]func(*fixture){openUnused, exitPayee, waitPastCancellation, exitPayer}, 0},
+		"payer leaves first":              {[]func(*fixture){openUnused, exitPayer, exitPayee}, 0},
+		"open under a retired handle":     {[]func(*fixture){exitPayee, openUnused, exitPayer}, 0},
+		"both have returned":              {[]func(*fixture){exitPayer, exitPayee, openUnused}, 1},
+		"handle of the returned payee":    {[]func(*fixture){exitPayee, useNewHandle, openUnused, exitPayer}, 1},
+		"payee leaves after the one try":  {[]func(*fixture){openUnused, exitPayer, waitPastCancellation, exitPayee}, 1},
+		"payer's later session ends late": {[]func(*fixture){openUnused, exitPayer, waitPastCancellation, exitPayee, exitPayer}, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

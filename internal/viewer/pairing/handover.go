@@ -12,6 +12,8 @@ import (
 const (
 	// KeptTimeout is how long both ends keep a pair that has left its title and not resumed in another.
 	KeptTimeout = 30 * time.Second
+	// KeptPollInterval is the period at which either end tests whether its viewer has a ticket, or has started the title.
+	KeptPollInterval = 100 * time.Millisecond
 	// expectedDelay replaces overdueDelay for a kept pair whose uploader expects to start the same title.
 	expectedDelay = 15 * time.Second
 )

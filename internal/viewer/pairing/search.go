@@ -43,8 +43,9 @@ func (t *trackerSearch) isPending(now time.Time) bool {
 // tracker could supply an uploader, and otherwise in the periodic frame.
 func (p *Planner) search(now time.Time) {
 	t, chainCount := &p.tracker, 0
-	if t.searchedAt.IsZero() {
-		chainCount = min(p.demand.SlotCount-p.CountSlots(now), firstPairCount)
+	// The gateway would also fund the uploaders whose pairs have outlasted a change of track or title.
+	if t.searchedAt.IsZero() && p.CountSlots(now) == 0 {
+		chainCount = min(p.demand.SlotCount, firstPairCount)
 	}
 	if now.Sub(t.shortageAt) > client.ExchangeInterval {
 		t.interval = 0

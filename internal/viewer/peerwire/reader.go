@@ -73,6 +73,10 @@ var messageConstructors = [...]func() protocol.Message{
 	TypeSealedOffer:    func() protocol.Message { return new(SealedOffer) },
 	TypeSealedAnswer:   func() protocol.Message { return new(SealedAnswer) },
 	TypeProbe:          func() protocol.Message { return new(Probe) },
+	TypeKeep:           func() protocol.Message { return new(Keep) },
+	TypeTitleShares:    func() protocol.Message { return new(TitleShares) },
+	TypeResume:         func() protocol.Message { return new(Resume) },
+	TypeResumeAnswer:   func() protocol.Message { return new(ResumeAnswer) },
 	TypeReleaseSlot:    func() protocol.Message { return new(ReleaseSlot) },
 	TypeEcho:           func() protocol.Message { return new(Echo) },
 }

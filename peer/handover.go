@@ -1,0 +1,272 @@
+package peer
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/base/codec"
+	"github.com/novellastream/chunkpay/internal/base/sleep"
+	"github.com/novellastream/chunkpay/internal/viewer/pairing"
+	"github.com/novellastream/chunkpay/internal/viewer/peerwire"
+	"github.com/novellastream/chunkpay/manifest"
+	"github.com/novellastream/chunkpay/protocol"
+)
+
+// A viewer's downloaders play behind it, so they still need the end of a title when it starts the next.
+// Its earlier Peer therefore keeps serving them, until each has moved on and taken its pair along.
+
+const (
+	// minServingTime covers the time for which the tracker may still name a viewer in its earlier title.
+	minServingTime = client.ExchangeInterval + pairing.ConnectTimeout
+	// maxServingTime bounds the uploads that follow the last renewal of the viewer's ticket for that title.
+	maxServingTime = protocol.MaxTicketLifetime
+)
+
+// earlierPeer is a Peer from its HandOver until it has closed.
+type earlierPeer struct {
+	*Peer
+	// stop makes it close in order, after which stopped is closed.
+	stop    context.CancelFunc
+	stopped <-chan struct{}
+}
+
+// inheritance is what the next Peer of a Connection gets from a HandOver.
+type inheritance struct {
+	pairs          *pairing.Handover
+	exclusions     exclusionList
+	filterEvidence filterEvidence
+}
+
+// PrepareTitle names the swarm of the title that is likely to follow, such as the next episode. The
+// Connection fetches its ticket in a periodic frame, so that a HandOver to it costs the service nothing.
+// Other viewers learn of it only if they have a ticket for it too. An empty swarm ends the preparation.
+func (c *Connection) PrepareTitle(swarm string) error {
+	if refusal := protocol.ValidateTitle(swarm); refusal != nil {
+		return refusal
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.nextSwarm = &swarm
+	c.prepareTitleLocked()
+	return nil
+}
+
+// prepareTitleLocked passes nextSwarm to the client, once the current Peer no longer needs the ticket that this replaces.
+func (c *Connection) prepareTitleLocked() {
+	if c.nextSwarm != nil && (c.peer == nil || c.ticket != nil && c.ticket.Ticket.Title == c.peer.credentials.swarmDigest) {
+		_ = c.client.PrepareTitle(*c.nextSwarm) // It has been validated.
+		c.nextSwarm = nil
+	}
+}
+
+// HandOver replaces Close when another title follows on Config.Connection. It fails all reads and frees the
+// Connection at once. The next Peer takes over the pairs and their chains, wherever both ends play its title.
+//
+// Until its downloaders have moved on too, and for at most 10 minutes, the Peer keeps uploading, within the
+// settings and the cache size of the next Peer. It then closes itself, and the returned channel: its Store must
+// stay usable until then. It does so at once when the next Peer closes or is suspended, or if none starts within 30 s.
+func (p *Peer) HandOver() (closed <-chan struct{}) {
+	ctx, stop := context.WithCancel(p.ctx)
+	stopped := make(chan struct{})
+	earlier := &earlierPeer{Peer: p, stop: stop, stopped: stopped}
+	isServing := p.connection != nil && !p.ownsConnection && p.connection.beginHandOver(earlier)
+	go func() {
+		defer close(stopped)
+		defer stop()
+		if isServing {
+			defer p.connection.removeEarlierPeer(earlier)
+			earlier.serve(ctx)
+		}
+		if isServing || !p.isHandedOver() {
+			closeCtx, cancel := context.WithTimeout(context.Background(), maxDrainTime)
+			defer cancel()
+			_ = p.Close(closeCtx) // The caller may have closed it, and unredeemed tokens stay in the wallet.
+		}
+		<-p.ctx.Done()
+		p.pairGoroutines.Wait()
+		p.goroutines.Wait()
+	}()
+	return stopped
+}
+
+func (p *Peer) isHandedOver() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.handedOver
+}
+
+// beginHandOver reports whether earlier was the open Peer of c, and now only uploads.
+func (c *Connection) beginHandOver(earlier *earlierPeer) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	p, now := earlier.Peer, time.Now()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if c.peer != p || p.closed {
+		return false
+	}
+	p.announcer.sendReportLocked()
+	p.handedOver, p.announcer.isLeaving = true, true
+	p.failReadsLocked()
+	pairs := p.downloader.keepSourcesLocked(&c.kept, now)
+	if p.window.started {
+		p.stopDownloadsLocked(p.window.cursor)
+	}
+	c.client.RequestGenerators()
+
+	for _, older := range c.earlierPeers {
+		older.stop()
+	}
+	c.peer, c.earlierPeers = nil, append(c.earlierPeers, earlier)
+	c.inheritance = &inheritance{pairs: pairs, exclusions: maps.Clone(p.exclusions), filterEvidence: p.filterEvidence}
+	if c.handOverTimer != nil {
+		c.handOverTimer.Stop()
+	}
+	c.handOverTimer = time.AfterFunc(pairing.KeptTimeout, c.checkNextTitle)
+	return true
+}
+
+// inheritLocked passes the result of the last HandOver, if any, to the next Peer.
+func (c *Connection) inheritLocked(next *Peer) {
+	if c.inheritance != nil {
+		next.mutex.Lock()
+		next.downloader.handover, next.exclusions = c.inheritance.pairs, c.inheritance.exclusions
+		next.filterEvidence = c.inheritance.filterEvidence
+		next.announcer.quietUntil = time.Now().Add(client.ExchangeInterval)
+		next.mutex.Unlock()
+	}
+	c.inheritance = nil
+	c.limitEarlierPeersLocked()
+}
+
+// checkNextTitle leaves the earlier swarm if the viewer has joined no other, and ends all pairs if no Peer has started.
+func (c *Connection) checkNextTitle() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if p := c.peer; p != nil {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if p.announcer.announced.Title == "" {
+			p.announcer.sendAnnounceLocked()
+		}
+		return
+	}
+	_ = c.client.Announce(client.Announce{}) // An empty title is valid.
+	c.stopEarlierPeersLocked()
+}
+
+// serve returns once no downloader is likely to need the Peer, or ctx has ended.
+func (e *earlierPeer) serve(ctx context.Context) {
+	for startedAt := time.Now(); e.isNeeded(time.Since(startedAt)) && sleep.For(ctx, 2*tickInterval) == nil; {
+		e.connection.limitEarlierPeers()
+		e.mutex.Lock()
+		evicted := e.cache.evictLocked()
+		e.mutex.Unlock()
+		e.cache.store.delete(evicted...)
+	}
+}
+
+func (e *earlierPeer) isNeeded(elapsed time.Duration) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	hasSinks := len(e.uploader.sinks)+len(e.uploader.standbySinks) > 0
+	return e.uploader.getMaxSinksLocked() > 0 && e.cache.size > 0 && elapsed < maxServingTime && (hasSinks || elapsed < minServingTime)
+}
+
+func (c *Connection) limitEarlierPeers() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.limitEarlierPeersLocked()
+}
+
+// limitEarlierPeersLocked gives the earlier Peers the settings of the current one, and the cache size that it leaves.
+func (c *Connection) limitEarlierPeersLocked() {
+	if c.peer == nil || len(c.earlierPeers) == 0 {
+		return
+	}
+	c.peer.mutex.Lock()
+	settings, usedSize := c.peer.settings, c.peer.cache.size+c.peer.cache.reservedSize
+	c.peer.mutex.Unlock()
+	for _, earlier := range c.earlierPeers {
+		earlier.mutex.Lock()
+		earlier.settings, earlier.cache.reservedSize = settings, usedSize
+		earlier.uploader.maintainSinksLocked(time.Now())
+		earlier.mutex.Unlock()
+	}
+}
+
+func (c *Connection) removeEarlierPeer(earlier *earlierPeer) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.earlierPeers = slices.DeleteFunc(c.earlierPeers, func(other *earlierPeer) bool { return other == earlier })
+}
+
+// stopEarlierPeers begins to end all that has outlasted a title, and returns the Peers that are closing.
+func (c *Connection) stopEarlierPeers() []*earlierPeer {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.stopEarlierPeersLocked()
+	return slices.Clone(c.earlierPeers)
+}
+
+func (c *Connection) stopEarlierPeersLocked() {
+	if c.handOverTimer != nil && c.handOverTimer.Stop() {
+		_ = c.client.Announce(client.Announce{}) // The tracker may still have the earlier title.
+	}
+	c.inheritance = nil
+	c.kept.endAll()
+	for _, earlier := range c.earlierPeers {
+		earlier.stop()
+	}
+}
+
+// closeEarlierPeers waits until the earlier Peers have ended their pairs in order, or ctx has ended.
+func (c *Connection) closeEarlierPeers(ctx context.Context) {
+	for _, earlier := range c.stopEarlierPeers() {
+		select {
+		case <-earlier.stopped:
+		case <-ctx.Done():
+			earlier.cancel()
+		}
+	}
+	c.kept.endAll()
+}
+
+// suspendEarlierPeers ends the pairs of the earlier Peers without waiting for the network.
+func (c *Connection) suspendEarlierPeers() {
+	for _, earlier := range c.stopEarlierPeers() {
+		earlier.suspendPairs()
+	}
+}
+
+func (c *Connection) abortEarlierPeers() {
+	for _, earlier := range c.stopEarlierPeers() {
+		earlier.cancel()
+	}
+}
+
+func (c *Connection) getPeer() *Peer {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.peer
+}
+
+// handleSignalLocked passes an offer to the Peer of its manifest, and any other signal to the current Peer.
+func (c *Connection) handleSignalLocked(signal client.Signal) {
+	receiver := c.peer
+	var offer peerwire.Offer
+	if len(c.earlierPeers) > 0 && signal.Kind == client.SignalOffer && codec.Decode(signal.Payload, &offer) == nil {
+		if earlier := c.earlierPeers[len(c.earlierPeers)-1].Peer; !receiver.hasManifest(offer.TitleID) {
+			receiver = earlier
+		}
+	}
+	if receiver != nil {
+		receiver.handleSignal(signal)
+	}
+}
+
+// hasManifest accepts a nil Peer.
+func (p *Peer) hasManifest(id manifest.Hash) bool { return p != nil && p.title.ID() == id }
