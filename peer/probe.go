@@ -28,6 +28,7 @@ const (
 	// queues. The pieces themselves cause burstJitter. The rest raises the baseline by up to maxJitterAllowance.
 	jitterSampleCount                              = 16
 	maxJitterStep, burstJitter, maxJitterAllowance = 12 * time.Millisecond, 2 * time.Millisecond, 15 * time.Millisecond
+	pathJitterStep                                 = 10 * time.Microsecond
 	// clockDriftRatio is the inverse of the largest expected difference between two clocks' speeds.
 	clockDriftRatio = 5000
 )
@@ -43,8 +44,9 @@ type probeState struct {
 	sentAt, echoedAt time.Time
 	// minRoundTrip is 0 before the first echo.
 	minRoundTrip, lastRoundTrip time.Duration
-	// jitter is the mean difference between consecutive round trips.
-	jitter time.Duration
+	// jitter is the mean difference between consecutive round trips. The uploads raise it while they fill the
+	// link, so pathJitter follows its decreases at once and its increases slowly.
+	jitter, pathJitter time.Duration
 	// minReturnMicros is the lowest time that an echo has needed, plus the offset between the clocks.
 	minReturnMicros uint32
 }
@@ -62,7 +64,7 @@ func (s *probeState) isLocal() bool { return s.minRoundTrip > 0 && s.minRoundTri
 
 // getBaseline returns the path's round trip without a queue. With jitter, the lowest is far below the usual one.
 func (s *probeState) getBaseline() time.Duration {
-	return s.minRoundTrip + min(max(3*(s.jitter-burstJitter), 0), maxJitterAllowance)
+	return s.minRoundTrip + min(max(3*(s.pathJitter-burstJitter), 0), maxJitterAllowance)
 }
 
 // isClear reports whether the path's last sample had no queueing delay, and its echoes still arrive.
@@ -91,6 +93,7 @@ func (s *probeState) addEcho(echo *peerwire.Echo, now time.Time) (sample pathSam
 	returnMicros := s.readClockMicros(now) - echo.ReceivedMicros
 	if s.minRoundTrip == 0 {
 		s.minRoundTrip, s.minReturnMicros, s.echoedAt = s.lastRoundTrip, returnMicros, now
+		s.jitter, s.pathJitter = maxJitterStep/2, maxJitterStep/2
 		return pathSample{}, false
 	}
 	// The minimum rises as fast as the clocks can drift apart, so drift does not look like a queue.
@@ -100,6 +103,7 @@ func (s *probeState) addEcho(echo *peerwire.Echo, now time.Time) (sample pathSam
 	}
 	s.minRoundTrip, s.echoedAt = min(s.minRoundTrip, s.lastRoundTrip), now
 	s.jitter += (min((s.lastRoundTrip-previousRoundTrip).Abs(), maxJitterStep) - s.jitter) / jitterSampleCount
+	s.pathJitter = min(s.jitter, s.pathJitter+pathJitterStep)
 	returnDelay := time.Duration(returnMicros-s.minReturnMicros) * time.Microsecond
 	return pathSample{roundTrip: s.lastRoundTrip, baseline: s.getBaseline(), returnDelay: returnDelay, takenAt: now}, true
 }

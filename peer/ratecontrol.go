@@ -126,10 +126,11 @@ func (c *rateController) addSample(sample delaySample, limit float64, now time.T
 	elapsed := min(now.Sub(c.sampledAt), 2*probeInterval)
 	c.rate, c.sampledAt = min(c.getRate(), max(limit, minRate)), now
 	sample.queueDelay = max(sample.queueDelay-c.filter.findSteadyLateness(now)/2, 0)
+	delay := c.filter.addSample(sample.queueDelay, now)
 	if c.episode.rateBefore > 0 {
-		c.followEpisode(sample, now)
+		c.followEpisode(delay, sample, now)
 	}
-	switch delay := c.filter.addSample(sample.queueDelay, now); {
+	switch {
 	case delay <= targetDelay:
 		c.clearTime += elapsed
 		if sample.queueDelay <= 2*targetDelay {
@@ -165,7 +166,7 @@ func (c *rateController) raiseRate(sample delaySample, elapsed time.Duration) {
 
 func (c *rateController) cutRate(delay time.Duration, sample delaySample, now time.Time) {
 	if c.episode.rateBefore == 0 {
-		c.beginEpisode(sample, now)
+		c.beginEpisode(delay, sample, now)
 	}
 	factor := min(max(math.Exp2(-float64(delay)/float64(halvingDelay)), minCutFactor), maxCutFactor)
 	c.rate = max(min(c.rate, cmp.Or(c.provenRate, initialRate))*factor, minRate)
@@ -173,8 +174,8 @@ func (c *rateController) cutRate(delay time.Duration, sample delaySample, now ti
 }
 
 // beginEpisode records a new queue. One that follows the last within minClearTime continues it.
-func (c *rateController) beginEpisode(sample delaySample, now time.Time) {
-	c.episode = queueEpisode{rateBefore: c.rate, leastDelay: sample.queueDelay, leastDelayAt: now}
+func (c *rateController) beginEpisode(delay time.Duration, sample delaySample, now time.Time) {
+	c.episode = queueEpisode{rateBefore: c.rate, leastDelay: delay, leastDelayAt: now}
 	c.provenRate = cmp.Or(c.provenRate, initialRate)
 	if c.clearTime >= minClearTime || c.queuedSince.IsZero() {
 		c.queuedSince = now
@@ -193,7 +194,7 @@ func (c *rateController) restartGrowth(growthTime time.Duration) {
 
 // followEpisode ends the episode at a sample within targetDelay. If the delay has fallen faster than the
 // cuts can drain a queue, its cause has ended, and the rate returns at once.
-func (c *rateController) followEpisode(sample delaySample, now time.Time) {
+func (c *rateController) followEpisode(delay time.Duration, sample delaySample, now time.Time) {
 	episode, sentAt := &c.episode, now.Add(-sample.roundTrip)
 	if elapsed := sentAt.Sub(episode.leastDelayAt); elapsed > 0 {
 		slope := min(max(1-c.rate/episode.rateBefore, 1-maxCutFactor), maxDrainSlope)
@@ -201,7 +202,7 @@ func (c *rateController) followEpisode(sample delaySample, now time.Time) {
 		episode.leastDelayAt = sentAt
 	}
 	if sample.queueDelay > targetDelay {
-		episode.leastDelay = max(episode.leastDelay, sample.queueDelay)
+		episode.leastDelay = max(episode.leastDelay, delay)
 		return
 	}
 	hasEndedAbruptly := episode.leastDelay-sample.queueDelay > targetDelay

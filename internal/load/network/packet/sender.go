@@ -194,7 +194,7 @@ func (f *Flow) handleRetransmissionTimer(now time.Duration) {
 	if now >= s.progressAt+f.computeTimeout(now) {
 		s.markDroppedAsLost()
 		s.window.recordTimeout(&f.protocol)
-		s.progressAt, s.recoveryOffset = now, 0
+		s.progressAt = now
 		s.timeoutCount++
 		f.sendPackets(now)
 	}
