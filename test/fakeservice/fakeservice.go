@@ -54,6 +54,8 @@ type Service struct {
 	PairingDelayMillis uint16
 	// Tracker, if set, receives the announcements and replaces Candidates at each search.
 	Tracker *tracker.Tracker
+	// Localities holds those of the accounts that have one, for the tracker and for tickets.
+	Localities map[payword.AccountID]protocol.Locality
 	// DialDelays holds the duration of a dial to each address, and ReplyDelay that of a request.
 	DialDelays map[string]time.Duration
 	ReplyDelay time.Duration
@@ -329,6 +331,7 @@ func (c *Conn) issueTicket(request *protocol.IssueTitleTicket) *protocol.TitleTi
 		Premium: request.Premium, ExpiresAt: now.Add(protocol.MaxTicketLifetime).Unix(),
 	}}
 	issued.Keys = []protocol.TicketKey{protocol.TicketKey(signingKey.Public().(ed25519.PublicKey))}
+	issued.Ticket.Locality.Locality = c.service.Localities[c.Account]
 	issued.Ticket.Sign(signingKey)
 	// Any 32 bytes are a point of the curve or of its twist.
 	return &protocol.TitleTicketIssued{TicketIssued: issued, Generator: sha256.Sum256([]byte(request.Title))}
@@ -457,6 +460,7 @@ func (c *Conn) updateTracker(message protocol.RawMessage) {
 	switch message.Type() {
 	case protocol.TypeAnnounce:
 		c.member.Peer, c.member.Handle.Account = c.ID, c.Account
+		s.Tracker.SetLocality(&c.member, s.Localities[c.Account])
 		s.Tracker.Announce(&c.member, DecodeMessage[protocol.Announce](message), now)
 	case protocol.TypeFindPeers, protocol.TypeJoin:
 		for _, other := range s.Conns {

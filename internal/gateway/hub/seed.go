@@ -37,7 +37,7 @@ func (s *searcher) handleFindSeedRange(v *viewer, message protocol.RawMessage) *
 	}
 	trackers := slices.Clone(s.hub.trackers.Preferred)
 	rand.Shuffle(len(trackers), func(i, j int) { trackers[i], trackers[j] = trackers[j], trackers[i] })
-	request := protocol.AppendMessage(nil, message.RequestID(), &wire.SeedOffer{FindSeedRange: offer, Account: v.account.ID})
+	request := protocol.AppendMessage(nil, message.RequestID(), &wire.SeedOffer{FindSeedRange: offer, Account: v.account.ID, Locality: v.locality.Locality})
 	return s.queryNextSeedTracker(v, &seedSearch{request, trackers[:min(len(trackers), maxSeedTrackers)]})
 }
 
