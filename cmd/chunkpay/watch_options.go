@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -69,7 +70,7 @@ func (f *watchFlags) addPeerFlags(command *cobra.Command) {
 	set.StringVar(&f.publisherKeys, "publisher-key", "", "the key that publish --json prints (default: the cluster's)")
 	set.Float64Var(&f.uploadMbit, "upload-mbit", 20, "upload cap in Mbit/s, below which the rate follows the link; 0 switches uploading off")
 	set.Uint32Var(&f.cacheMiB, "cache-mib", 1024, "cache size in MiB")
-	set.StringSliceVar(&f.iceServer.URLs, "ice-server", nil, "STUN or TURN server, such as stun:stun.example.com:3478 (repeatable)")
+	set.StringSliceVar(&f.iceServer.URLs, "ice-server", nil, "STUN or TURN server, such as stun:stun.example.com:3478 (repeatable; default: those that the gateways name)")
 	set.StringVar(&f.iceServer.Username, "turn-username", "", "user name for TURN servers")
 	set.StringVar(&f.iceServer.Credential, "turn-password", "", "password for TURN servers")
 	set.StringVar(&f.iceServersPath, "ice-servers-file", "", "`file` with a JSON array of RTCIceServer objects, which is read again for each connection")
@@ -122,7 +123,7 @@ func (f *watchFlags) buildOptions(command *cobra.Command, name string) (options 
 	if f.loginTokenPath != "" {
 		options.Peer.Client.Login = f.readLoginToken
 	}
-	transportConfig := webrtc.Config{RelayOnly: f.relayOnly}
+	transportConfig := webrtc.Config{RelayOnly: f.relayOnly, ServiceAddresses: gatewayAddresses}
 	if f.loopbackPeers {
 		transportConfig.Scope = webrtc.ScopeLoopback
 	} else if slices.ContainsFunc(gatewayAddresses, httpserver.IsLoopback) {
@@ -176,7 +177,10 @@ func (f *watchFlags) useGatewayURL(command *cobra.Command, options *watch.Option
 	}
 	viewerConfig.Login, options.Peer.Client = client.StaticLogin(token), &viewerConfig
 	gateway, err := url.Parse(f.gatewayURL)
-	return []string{gateway.Host}, err
+	if err != nil {
+		return nil, err
+	}
+	return []string{net.JoinHostPort(gateway.Hostname(), cmp.Or(gateway.Port(), "443"))}, nil
 }
 
 func (f *watchFlags) readLoginToken(context.Context) (string, error) {

@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"reflect"
-	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -18,6 +16,9 @@ import (
 	"github.com/novellastream/chunkpay/peer"
 	"github.com/novellastream/chunkpay/peer/webrtc"
 )
+
+// warningInterval is the least time between two warnings of one kind.
+const warningInterval = time.Minute
 
 // ParseICEServers decodes a JSON array of RTCIceServer objects, as TURN providers issue them.
 func ParseICEServers(data []byte) (servers []webrtc.ICEServer, err error) {
@@ -38,67 +39,56 @@ func ParseICEServers(data []byte) (servers []webrtc.ICEServer, err error) {
 	return servers, nil
 }
 
-// renewingTransport is a WebRTC transport whose TURN credentials can change.
-type renewingTransport struct {
-	loadServers func() ([]webrtc.ICEServer, error)
-	logger      *slog.Logger
-	warnings    rate.Sometimes
+// serverLoader supplies the application's ICE servers, whose TURN credentials can change.
+type serverLoader struct {
+	load     func() ([]webrtc.ICEServer, error)
+	logger   *slog.Logger
+	warnings rate.Sometimes
 
-	mutex   sync.Mutex
-	config  webrtc.Config
-	current *webrtc.Transport
+	mutex sync.Mutex
+	// servers are the last valid ones.
+	servers []webrtc.ICEServer
 }
 
 // NewTransport returns a WebRTC transport that calls loadServers for config.ICEServers
-// before each connection. It logs a warning when no TURN server grants an address.
+// before each connection. It logs a warning when the servers or the network fail it.
 func NewTransport(config webrtc.Config, loadServers func() ([]webrtc.ICEServer, error), logger *slog.Logger) (peer.Transport, error) {
-	transport := &renewingTransport{loadServers: loadServers, logger: logger, warnings: rate.Sometimes{Interval: time.Minute}, config: config}
-	return transport, transport.renewLocked()
+	loader := &serverLoader{load: loadServers, logger: logger, warnings: rate.Sometimes{Interval: warningInterval}}
+	config.LoadICEServers, config.ReportProblem = loader.loadServers, newProblemLogger(logger)
+	return webrtc.New(config), loader.renewLocked()
 }
 
-func (t *renewingTransport) renewLocked() (err error) {
-	config := t.config
-	if config.ICEServers, err = t.loadServers(); err != nil || t.current != nil && reflect.DeepEqual(config, t.config) {
+func (l *serverLoader) loadServers(context.Context) ([]webrtc.ICEServer, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if err := l.renewLocked(); err != nil {
+		l.warnings.Do(func() { l.logger.Warn("the previous ICE servers stay in use", "error", err) })
+	}
+	return l.servers, nil
+}
+
+func (l *serverLoader) renewLocked() error {
+	servers, err := l.load()
+	if err != nil || reflect.DeepEqual(servers, l.servers) {
 		return err
 	}
-	renewed := webrtc.New(config)
-	if err = renewed.Validate(); err == nil {
-		t.config, t.current = config, renewed
+	if err = webrtc.New(webrtc.Config{ICEServers: servers}).Validate(); err == nil {
+		l.servers = servers
 	}
 	return err
 }
 
-// startAttempt returns the transport for one connection, and a function that checks its description.
-func (t *renewingTransport) startAttempt() (*webrtc.Transport, func(description []byte, err error)) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if err := t.renewLocked(); err != nil {
-		t.warnings.Do(func() { t.logger.Warn("the previous ICE servers stay in use", "error", err) })
+// newProblemLogger limits the warnings of each kind separately, so that a frequent one hides no other.
+func newProblemLogger(logger *slog.Logger) func(error) {
+	warnings := map[error]*rate.Sometimes{}
+	for _, kind := range []error{webrtc.ErrSTUNUnreachable, webrtc.ErrNoRelay, webrtc.ErrNoCandidate, webrtc.ErrNoRoute} {
+		warnings[kind] = &rate.Sometimes{Interval: warningInterval}
 	}
-	hasTURN := slices.ContainsFunc(t.config.ICEServers, func(server webrtc.ICEServer) bool {
-		return slices.ContainsFunc(server.URLs, func(url string) bool { return strings.HasPrefix(url, "turn") })
-	})
-	return t.current, func(description []byte, err error) {
-		if hasTURN && (errors.Is(err, webrtc.ErrNoCandidate) || err == nil && !webrtc.HasRelayCandidate(description)) {
-			t.warnings.Do(func() {
-				t.logger.Warn("no TURN server granted an address; it is unreachable, or its credentials have expired")
-			})
+	return func(problem error) {
+		for kind, limit := range warnings {
+			if errors.Is(problem, kind) {
+				limit.Do(func() { logger.Warn("connections to other viewers are impaired", "error", problem) })
+			}
 		}
 	}
-}
-
-func (*renewingTransport) Kind() peer.TransportKind { return peer.TransportWebRTC }
-
-func (t *renewingTransport) Offer(ctx context.Context) ([]byte, func([]byte) (peer.Conn, error), error) {
-	transport, checkDescription := t.startAttempt()
-	offer, connect, err := transport.Offer(ctx)
-	checkDescription(offer, err)
-	return offer, connect, err
-}
-
-func (t *renewingTransport) Answer(ctx context.Context, offer []byte) ([]byte, func() (peer.Conn, error), error) {
-	transport, checkDescription := t.startAttempt()
-	answer, accept, err := transport.Answer(ctx, offer)
-	checkDescription(answer, err)
-	return answer, accept, err
 }

@@ -29,17 +29,20 @@ const (
 )
 
 type platform struct {
-	configuration map[string]any
-	gatherer      *gatherer
 	releasedCount atomic.Uint32
 	// sendBuffer is the Uint8Array from which send copies each piece. A new array
 	// for each would stay alive until a Go collection, which uploading rarely starts.
 	sendBuffer js.Value
 }
 
-func newPlatform(config Config) *platform {
+func newPlatform(Config) *platform {
+	return &platform{sendBuffer: jsbridge.NewByteArray(make([]byte, maxMessageSize))}
+}
+
+// buildConfiguration returns the RTCConfiguration of plan.
+func buildConfiguration(plan *connectionPlan) map[string]any {
 	servers := []any{}
-	for _, server := range config.ICEServers {
+	for _, server := range plan.listServers() {
 		var urls []any
 		for _, url := range server.URLs {
 			urls = append(urls, url)
@@ -47,10 +50,10 @@ func newPlatform(config Config) *platform {
 		servers = append(servers, map[string]any{"urls": urls, "username": server.Username, "credential": server.Credential})
 	}
 	configuration := map[string]any{"iceServers": servers}
-	if config.RelayOnly {
+	if plan.isRelayOnly {
 		configuration["iceTransportPolicy"] = "relay"
 	}
-	return &platform{configuration: configuration, gatherer: newGatherer(config.ICEServers), sendBuffer: jsbridge.NewByteArray(make([]byte, maxMessageSize))}
+	return configuration
 }
 
 // connection is one RTCPeerConnection with a data channel for the byte stream, and one for datagrams.
@@ -58,6 +61,7 @@ func newPlatform(config Config) *platform {
 // needs no lock.
 type connection struct {
 	platform                *platform
+	plan                    *connectionPlan
 	peerConnection, channel js.Value
 	datagrams               datagramChannel
 	// removeHandlers detach and release the event handlers.
@@ -72,17 +76,17 @@ type connection struct {
 	unread          []byte
 }
 
-func (p *platform) newConnection() (*connection, error) {
+func (p *platform) newConnection(plan *connectionPlan) (*connection, error) {
 	constructor := js.Global().Get("RTCPeerConnection")
 	if constructor.Type() != js.TypeFunction {
 		return nil, errors.New("this browser has no RTCPeerConnection")
 	}
 	c := &connection{
-		platform: p, opened: make(chan struct{}), gathered: make(chan struct{}), closed: make(chan struct{}),
+		platform: p, plan: plan, opened: make(chan struct{}), gathered: make(chan struct{}), closed: make(chan struct{}),
 		writable: make(chan struct{}, 1), messages: make(chan []byte, maxQueuedMessages),
 	}
 	if err := jsbridge.Try(func() {
-		c.peerConnection = constructor.New(p.configuration)
+		c.peerConnection = constructor.New(buildConfiguration(plan))
 		c.channel = c.peerConnection.Call("createDataChannel", channelLabel, map[string]any{"negotiated": true, "id": channelID})
 		c.createDatagramChannel()
 	}); err != nil {
@@ -158,7 +162,7 @@ func (c *connection) createDescription(ctx context.Context, kind descriptionType
 	if err != nil {
 		return "", err
 	}
-	return c.platform.gatherer.waitForCandidates(c.gathered, c.closed, func() string {
+	return c.plan.waitForCandidates(c.gathered, c.closed, func() string {
 		return c.peerConnection.Get("localDescription").Get("sdp").String()
 	})
 }

@@ -4,10 +4,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"net/netip"
 	"slices"
-	"sort"
-	"strconv"
 	"strings"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
@@ -21,11 +18,8 @@ const (
 	credentialAlphabet  = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/"
 )
 
-// The index in these lists is the encoding.
-var (
-	dtlsRoles      = []string{"actpass", "active", "passive"}
-	candidateTypes = []string{"relay", "srflx", "prflx", "host"}
-)
+// The index in this list is the encoding.
+var dtlsRoles = []string{"actpass", "active", "passive"}
 
 // description holds the fields that vary between the SDP descriptions of one data channel.
 // Its encoding has about a sixth of their size, and carries no text that a peer could inject.
@@ -35,16 +29,6 @@ type description struct {
 	fingerprint [32]byte
 	roleIndex   uint8
 	candidates  []candidate
-}
-
-// candidate is an ICE candidate for UDP.
-type candidate struct {
-	typeIndex uint8
-	priority  uint32
-	port      uint16
-	// address is an IP address or, with isLocalName, the UUID of a multicast DNS name.
-	isLocalName bool
-	address     []byte
 }
 
 // Transcode implements codec.Value.
@@ -64,12 +48,13 @@ func (d *description) Transcode(c *codec.Codec) {
 // HasRelayCandidate reports whether an offer or an answer has an address from a TURN server.
 func HasRelayCandidate(payload []byte) bool {
 	sdp, err := expandDescription(payload)
-	return err == nil && strings.Contains(sdp, anyCandidate+"relay")
+	return err == nil && strings.Contains(sdp, " typ relay")
 }
 
-// compressDescription returns the payload of an offer or an answer for a local description.
-func compressDescription(sdp string) ([]byte, error) {
-	var d description
+// compressDescription returns the payload of an offer or an answer for a local description,
+// to whose candidates it adds predicted.
+func compressDescription(sdp string, predicted ...candidate) ([]byte, error) {
+	d := description{candidates: selectCandidates(append(parseCandidates(sdp), predicted...))}
 	var fingerprint []byte
 	roleIndex := -1
 	for line := range strings.Lines(sdp) {
@@ -84,49 +69,13 @@ func compressDescription(sdp string) ([]byte, error) {
 			if digits, isSHA256 := strings.CutPrefix(value, "sha-256 "); isSHA256 {
 				fingerprint, _ = hex.DecodeString(strings.ReplaceAll(digits, ":", "")) // An error shortens the result.
 			}
-		case "a=candidate":
-			if parsed, isUsable := parseCandidate(value); isUsable {
-				d.candidates = append(d.candidates, parsed)
-			}
 		}
 	}
 	if roleIndex < 0 || len(fingerprint) != len(d.fingerprint) {
 		return nil, errors.New("the local description lacks a DTLS role or a SHA-256 fingerprint")
 	}
 	d.roleIndex, d.fingerprint = uint8(roleIndex), [32]byte(fingerprint)
-	// A host with too many interfaces keeps the candidates that work across networks.
-	sort.SliceStable(d.candidates, func(a, b int) bool { return d.candidates[a].typeIndex < d.candidates[b].typeIndex })
-	d.candidates = d.candidates[:min(len(d.candidates), maxCandidateCount)]
 	return codec.Append(nil, &d), nil
-}
-
-// parseCandidate reads "FOUNDATION COMPONENT TRANSPORT PRIORITY ADDRESS PORT typ TYPE ...".
-// It rejects TCP, on which no peer listens, and the second component, which only RTCP uses.
-func parseCandidate(attribute string) (parsed candidate, isUsable bool) {
-	fields := strings.Fields(attribute)
-	if len(fields) < 8 || fields[1] != "1" || !strings.EqualFold(fields[2], "udp") {
-		return parsed, false
-	}
-	priority, priorityErr := strconv.ParseUint(fields[3], 10, 32)
-	port, portErr := strconv.ParseUint(fields[5], 10, 16)
-	typeIndex := slices.Index(candidateTypes, fields[7])
-	parsed = candidate{typeIndex: uint8(typeIndex), priority: uint32(priority), port: uint16(port)}
-	if name, isLocalName := strings.CutSuffix(fields[4], ".local"); isLocalName {
-		parsed.isLocalName = true
-		parsed.address, _ = hex.DecodeString(strings.ReplaceAll(name, "-", "")) // formatAddress checks the length.
-	} else if address, err := netip.ParseAddr(fields[4]); err == nil {
-		parsed.address = address.AsSlice()
-	}
-	_, hasAddress := parsed.formatAddress()
-	return parsed, hasAddress && typeIndex >= 0 && priorityErr == nil && portErr == nil
-}
-
-func (c *candidate) formatAddress() (text string, isValid bool) {
-	if name := c.address; c.isLocalName && len(name) == 16 {
-		return fmt.Sprintf("%x-%x-%x-%x-%x.local", name[:4], name[4:6], name[6:8], name[8:10], name[10:]), true
-	}
-	address, isValid := netip.AddrFromSlice(c.address)
-	return address.String(), isValid && !c.isLocalName
 }
 
 // expandDescription returns the SDP for the payload of a remote peer.
@@ -152,8 +101,11 @@ func expandDescription(payload []byte) (string, error) {
 		if !isValid || int(entry.typeIndex) >= len(candidateTypes) {
 			return "", fmt.Errorf("ICE candidate %d has the invalid type %d or address %x", index, entry.typeIndex, entry.address)
 		}
+		if !entry.namesOneHost() {
+			continue
+		}
 		line := fmt.Sprintf("a=candidate:%d 1 udp %d %s %d typ %s", index+1, entry.priority, address, entry.port, candidateTypes[entry.typeIndex])
-		if candidateTypes[entry.typeIndex] != "host" {
+		if entry.typeIndex != typeHost {
 			line += " raddr 0.0.0.0 rport 9" // RFC 8839 requires a related address, and lets it be withheld so.
 		}
 		lines = append(lines, line)

@@ -5,70 +5,17 @@ package webrtc
 import (
 	"context"
 	"fmt"
-	"net"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/pion/datachannel"
-	"github.com/pion/ice/v4"
-	"github.com/pion/interceptor"
-	"github.com/pion/logging"
 	pion "github.com/pion/webrtc/v4"
 )
 
-type platform struct {
-	api           *pion.API
-	configuration pion.Configuration
-	gatherer      *gatherer
-}
-
-func newPlatform(config Config) *platform {
-	var settings pion.SettingEngine
-	// A detached channel has no read goroutine, and its Write blocks instead of
-	// queueing without bound.
-	settings.DetachDataChannels()
-	settings.EnableDataChannelBlockWrite(true)
-	settings.SetSCTPMaxMessageSize(maxMessageSize)
-	// mDNS opens multicast sockets for each connection. A browser on the same
-	// network still connects, because it learns this side's plain addresses.
-	settings.SetICEMulticastDNSMode(ice.MulticastDNSModeDisabled)
-	settings.SetSTUNGatherTimeout(maxGatherTime)
-	// The first route that works is used. By default pion waits up to 2 s for a better one.
-	settings.SetSrflxAcceptanceMinWait(0)
-	settings.SetPrflxAcceptanceMinWait(0)
-	settings.SetRelayAcceptanceMinWait(500 * time.Millisecond)
-	isAllowed := func(address net.IP) bool {
-		return config.Scope == ScopeAll || address.IsLoopback() == (config.Scope == ScopeLoopback)
-	}
-	settings.SetIPFilter(isAllowed)
-	settings.SetRemoteIPFilter(isAllowed)
-	settings.SetIncludeLoopbackCandidate(config.Scope != ScopeNetwork)
-	if config.Scope == ScopeLoopback {
-		settings.SetNetworkTypes([]pion.NetworkType{pion.NetworkTypeUDP4})
-	}
-	// pion logs every vanished peer as an error. PION_LOG_* variables still apply.
-	logger := logging.NewDefaultLoggerFactory()
-	if logger.DefaultLogLevel == logging.LogLevelError {
-		logger.DefaultLogLevel = logging.LogLevelDisabled
-	}
-	settings.LoggerFactory = logger
-
-	result := &platform{gatherer: newGatherer(config.ICEServers), api: pion.NewAPI(
-		pion.WithSettingEngine(settings), pion.WithMediaEngine(&pion.MediaEngine{}), pion.WithInterceptorRegistry(&interceptor.Registry{}))}
-	for _, server := range config.ICEServers {
-		result.configuration.ICEServers = append(result.configuration.ICEServers,
-			pion.ICEServer{URLs: server.URLs, Username: server.Username, Credential: server.Credential})
-	}
-	if config.RelayOnly {
-		result.configuration.ICETransportPolicy = pion.ICETransportPolicyRelay
-	}
-	return result
-}
-
 // connection is one PeerConnection with a data channel for the byte stream, and one for datagrams.
 type connection struct {
-	gatherer       *gatherer
+	plan           *connectionPlan
 	peerConnection *pion.PeerConnection
 	channel        *pion.DataChannel
 	datagrams      datagramChannel
@@ -84,8 +31,8 @@ type connection struct {
 	unread  []byte
 }
 
-func (p *platform) newConnection() (*connection, error) {
-	peerConnection, err := p.api.NewPeerConnection(p.configuration)
+func (p *platform) newConnection(plan *connectionPlan) (*connection, error) {
+	peerConnection, err := p.newPeerConnection(plan)
 	if err != nil {
 		return nil, err
 	}
@@ -94,7 +41,7 @@ func (p *platform) newConnection() (*connection, error) {
 		peerConnection.Close()
 		return nil, err
 	}
-	c := &connection{gatherer: p.gatherer, peerConnection: peerConnection, channel: channel, opened: make(chan struct{}), closed: make(chan struct{})}
+	c := &connection{plan: plan, peerConnection: peerConnection, channel: channel, opened: make(chan struct{}), closed: make(chan struct{})}
 	if err := c.createDatagramChannel(); err != nil {
 		peerConnection.Close()
 		return nil, err
@@ -146,7 +93,7 @@ func (c *connection) createDescription(_ context.Context, kind descriptionType) 
 	if err := c.peerConnection.SetLocalDescription(description); err != nil {
 		return "", err
 	}
-	return c.gatherer.waitForCandidates(gathered, c.closed, func() string { return c.peerConnection.LocalDescription().SDP })
+	return c.plan.waitForCandidates(gathered, c.closed, func() string { return c.peerConnection.LocalDescription().SDP })
 }
 
 func (c *connection) Read(buffer []byte) (int, error) {

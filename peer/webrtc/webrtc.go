@@ -10,9 +10,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/novellastream/chunkpay/peer"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -35,21 +37,27 @@ var (
 )
 
 // ICEServer is a STUN or TURN server.
-type ICEServer struct {
-	// URLs are of the form "stun:host:port" or "turn:host:port?transport=udp".
-	URLs []string
-	// Username and Credential authenticate to a TURN server.
-	Username, Credential string
-}
+type ICEServer = protocol.ICEServer
 
-// Config configures a Transport. With the zero value, only peers that can reach
-// each other's interface addresses connect.
+// Config configures a Transport. The zero value uses the ICE servers that the gateways name.
 type Config struct {
+	// ICEServers take precedence over the gateways' servers of the same kind, STUN or TURN.
 	ICEServers []ICEServer
+	// LoadICEServers, if set, replaces ICEServers. It is called before each connection, so that it can
+	// renew TURN credentials, and may be called concurrently. Its error fails the connection.
+	LoadICEServers func(context.Context) ([]ICEServer, error)
 	// RelayOnly sends everything through TURN, which hides the viewer's address from peers.
 	RelayOnly bool
+	// Network defaults to one for this Transport alone.
+	Network *Network
+	// ReportProblem, if set, receives errors that wrap ErrSTUNUnreachable, ErrNoRelay, ErrNoCandidate or ErrNoRoute.
+	ReportProblem func(error)
+
 	// Scope applies to native programs. A browser chooses its own addresses.
 	Scope Scope
+	// ServiceAddresses are host:port addresses of the gateways. A native program with many
+	// interfaces offers first the address from which it reaches them.
+	ServiceAddresses []string
 }
 
 // Scope selects the addresses that a Transport offers and contacts.
@@ -67,16 +75,49 @@ const (
 )
 
 // Transport implements peer.Transport.
-type Transport struct{ platform *platform }
+type Transport struct {
+	config   Config
+	platform *platform
+	// serviceServers is nil before the first call of UseService.
+	serviceServers atomic.Pointer[serverSet]
+}
 
 // New returns a Transport. It does not check config; Validate does.
-func New(config Config) *Transport { return &Transport{newPlatform(config)} }
+func New(config Config) *Transport {
+	if config.Network == nil {
+		config.Network = new(Network)
+	}
+	return &Transport{config: config, platform: newPlatform(config)}
+}
+
+// loadServers returns the service's servers also with an error.
+func (t *Transport) loadServers(ctx context.Context) (servers serverChoice, err error) {
+	own := t.config.ICEServers
+	if t.config.LoadICEServers != nil {
+		own, err = t.config.LoadICEServers(ctx)
+	}
+	servers.own = splitServers(own)
+	if service := t.serviceServers.Load(); service != nil {
+		servers.service = *service
+	}
+	return servers, err
+}
+
+func (t *Transport) reportProblem(err error) {
+	if t.config.ReportProblem != nil {
+		t.config.ReportProblem(err)
+	}
+}
 
 // Validate returns an error if the configuration is invalid or the browser has no
 // WebRTC. It contacts no server. In a browser it starts the WebRTC stack, which
 // would delay the first frame.
 func (t *Transport) Validate() error {
-	probe, err := t.platform.newConnection()
+	servers, err := t.loadServers(context.Background())
+	if err != nil {
+		return err
+	}
+	probe, err := t.platform.newConnection(&connectionPlan{serverSet: servers.own, isRelayOnly: t.config.RelayOnly})
 	if err != nil {
 		return fmt.Errorf("configure WebRTC: %w", err)
 	}
@@ -127,56 +168,6 @@ const (
 	descriptionOffer  descriptionType = "offer"
 	descriptionAnswer descriptionType = "answer"
 )
-
-// attempt is a connection that closes when the context of the attempt ends.
-type attempt struct {
-	*connection
-	detachContext func() bool
-}
-
-func (t *Transport) startAttempt(ctx context.Context) (*attempt, error) {
-	connection, err := t.platform.newConnection()
-	if err != nil {
-		return nil, fmt.Errorf("WebRTC: create connection: %w", err)
-	}
-	return &attempt{connection, context.AfterFunc(ctx, func() { connection.Close() })}, nil
-}
-
-func (a *attempt) createPayload(ctx context.Context, kind descriptionType) ([]byte, error) {
-	sdp, err := a.createDescription(ctx, kind)
-	if err != nil {
-		return nil, err
-	}
-	return compressDescription(sdp)
-}
-
-func (a *attempt) applyPayload(ctx context.Context, kind descriptionType, payload []byte) error {
-	sdp, err := expandDescription(payload)
-	if err != nil {
-		return err
-	}
-	return a.setRemoteDescription(ctx, kind, sdp)
-}
-
-func (a *attempt) abort(step string, err error) error {
-	a.detachContext()
-	a.Close()
-	return fmt.Errorf("WebRTC: %s: %w", step, err)
-}
-
-func (a *attempt) complete(ctx context.Context) (peer.Conn, error) {
-	select {
-	case <-a.opened:
-	case <-a.closed:
-	}
-	if !a.detachContext() {
-		return nil, a.abort("connect", context.Cause(ctx))
-	}
-	if !isClosed(a.opened) {
-		return nil, a.abort("connect", errConnectionFailed)
-	}
-	return a.connection, nil
-}
 
 func isClosed(event <-chan struct{}) bool {
 	select {
