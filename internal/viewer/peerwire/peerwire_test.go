@@ -34,6 +34,7 @@ var exampleMessages = []protocol.Message{
 	&Probe{ID: 77},
 	&Echo{ID: 77, ReceivedMicros: 1 << 31},
 	&ReleaseSlot{},
+	&Heartbeat{},
 	&Keep{},
 	&TitleShares{Shares: []protocol.PeerKey{{1}, {2}}},
 	&Resume{Share: protocol.PeerKey{3}, Envelopes: []Envelope{new(SharedKey).Seal(&Offer{})}},

@@ -77,6 +77,7 @@ var messageConstructors = [...]func() protocol.Message{
 	TypeTitleShares:    func() protocol.Message { return new(TitleShares) },
 	TypeResume:         func() protocol.Message { return new(Resume) },
 	TypeResumeAnswer:   func() protocol.Message { return new(ResumeAnswer) },
+	TypeHeartbeat:      func() protocol.Message { return new(Heartbeat) },
 	TypeReleaseSlot:    func() protocol.Message { return new(ReleaseSlot) },
 	TypeEcho:           func() protocol.Message { return new(Echo) },
 }
