@@ -68,6 +68,21 @@ func (s *Session) SetMetered(isMetered bool) error {
 	return s.updateState(func() { s.isMetered = isMetered })
 }
 
+// HandleNetworkChange reports that the device has moved to another network, or has regained one.
+// Without this call, the Session finds that out by itself, but later.
+func (s *Session) HandleNetworkChange() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.connection != nil {
+		s.connection.HandleNetworkChange()
+	}
+	if s.seeder != nil {
+		for _, served := range s.seeder.ListPeers() {
+			served.HandleNetworkChange()
+		}
+	}
+}
+
 // SetBackground reports whether the app is in the background, where the system
 // may freeze or end it. The Session then settles with its peers at once, and
 // plays from the CDN until the app returns.

@@ -112,6 +112,8 @@ func (p *Peer) acceptOfferLocked(offer *peerwire.Offer, account payword.AccountI
 func (p *Peer) checkOfferLocked(offer *peerwire.Offer, account payword.AccountID, now time.Time) error {
 	// One pair that is ending is allowed, as after a seek. More would hold the slots of other accounts.
 	ownSinks := slices.DeleteFunc(slices.Concat(p.uploader.sinks, p.uploader.standbySinks), func(s *sink) bool { return s.account != account })
+	// A downloader that has changed its network cannot end its old pair.
+	ownSinks = slices.DeleteFunc(ownSinks, func(s *sink) bool { return s.endIfSilentLocked(now) })
 	switch {
 	case p.exclusions.isBanned(account, now):
 		return fmt.Errorf("account %v is banned", account)

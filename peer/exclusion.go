@@ -3,6 +3,7 @@ package peer
 import (
 	"time"
 
+	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/payword"
 )
 
@@ -26,6 +27,11 @@ type exclusion struct {
 	until time.Time
 	// unusedPairCount is the number of consecutive pairs that ended unproven.
 	unusedPairCount int
+	// failedAt is the end of the last pair if that was not orderly, and otherwise zero.
+	failedAt time.Time
+	// brokenAddress is 0 unless that pair was proven, and its network broke. It is then the uploader's address
+	// at the gateway. Another address shows that the uploader is back, and ends the exclusion.
+	brokenAddress client.PeerID
 	// banned also refuses the account's own offers.
 	banned bool
 }
@@ -44,7 +50,7 @@ func (l exclusionList) recordPairEnd(account payword.AccountID, orderly, deliver
 	var entry exclusion
 	duration := avoidDuration
 	if !orderly {
-		duration = faultAvoidDuration
+		duration, entry.failedAt = faultAvoidDuration, now
 	}
 	if !delivered {
 		duration <<= min(l[account].unusedPairCount, maxAvoidDoublings)
@@ -52,6 +58,31 @@ func (l exclusionList) recordPairEnd(account payword.AccountID, orderly, deliver
 	}
 	entry.until = now.Add(duration)
 	l.store(account, entry)
+}
+
+// recordBrokenAddress follows recordPairEnd, for a pair that the network has broken.
+func (l exclusionList) recordBrokenAddress(account payword.AccountID, address client.PeerID) {
+	if entry, isListed := l[account]; isListed && !entry.banned {
+		entry.brokenAddress = address
+		l[account] = entry
+	}
+}
+
+// recordAddress receives the address at which the tracker has named account.
+func (l exclusionList) recordAddress(account payword.AccountID, address client.PeerID) {
+	if broken := l[account].brokenAddress; broken != 0 && broken != address {
+		delete(l, account)
+	}
+}
+
+// forgiveFailures ends the exclusions of the pairs that have failed since start. It keeps their counts, so the
+// next failure of an uploader that never serves still doubles its exclusion.
+func (l exclusionList) forgiveFailures(start time.Time) {
+	for account, entry := range l {
+		if entry.failedAt.After(start) {
+			l[account] = exclusion{unusedPairCount: entry.unusedPairCount}
+		}
+	}
 }
 
 // store sets the entry of account. A full list drops the entry that ends first.

@@ -65,7 +65,7 @@ func (p *Peer) rejoinSwarm() {
 func (p *Peer) handleWelcome(welcome client.Welcome) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.peersEnabled = welcome.PeersEnabled
+	p.peersEnabled, p.liveness.welcomedAt = welcome.PeersEnabled, time.Now()
 	p.announcer.announcedAt = time.Time{}
 	p.downloader.planner.ResetSearch()
 }
@@ -75,6 +75,9 @@ func (p *Peer) handleCandidates(candidates []client.Candidate) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()
+	for _, candidate := range candidates {
+		p.exclusions.recordAddress(candidate.Handle.Account, candidate.Peer)
+	}
 	if p.downloader.canOfferLocked(now) {
 		p.election.electSeederLocked(candidates, now)
 	}

@@ -133,8 +133,8 @@ func (s *source) recordDeliveryLocked() {
 // says nothing of the uploader.
 func (s *source) handleOutcomeLocked(cause error, now time.Time) {
 	switch {
-	case s.isStalled:
-	case errors.Is(cause, errUnanswered), errors.Is(cause, peerwire.ErrViolation):
+	case s.isStalled, errors.Is(cause, errNetworkChanged):
+	case errors.Is(cause, errUnanswered), errors.Is(cause, errSilent) && !s.isProven(), errors.Is(cause, peerwire.ErrViolation):
 		s.reportOutcomeLocked(protocol.PairFailed)
 		s.peer.downloader.planner.ResetSearch()
 		// The unproven uploaders that it introduced may collude with it.

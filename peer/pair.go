@@ -63,6 +63,10 @@ type pair struct {
 	// pieceAt is the time of the last piece. An uploader may cut its rate within a chunk,
 	// so a late chunk is a fault only if its pieces stop.
 	pieceAt time.Time
+	// startedAt is the time of the offer.
+	startedAt time.Time
+	// heardAt is the time of the connection, and then of the last message or piece that has arrived.
+	heardAt time.Time
 	// outbox holds the encoded messages that the writer has not taken.
 	outbox []byte
 	probes probeState
@@ -73,6 +77,7 @@ func (p *Peer) newPair(account payword.AccountID, track uint16, now time.Time) p
 	ctx, cancel := context.WithCancelCause(p.ctx)
 	return pair{
 		peer: p, account: account, track: track, ctx: ctx, cancel: cancel, wakeWriter: make(chan struct{}, 1), stateSince: now,
+		startedAt:      now,
 		controlLimiter: rate.NewLimiter(controlMessageRate, controlMessageBurst),
 		probes:         probeState{clockOrigin: now},
 		neighbour:      neighbour{limiter: rate.NewLimiter(neighbourRequestRate, neighbourRequestBurst)},
@@ -171,7 +176,7 @@ func (r *pair) runConnection(conn Conn, greetLocked func(now time.Time), readLoo
 	r.closeOnEnd(conn)
 	datagrams, _ := conn.(DatagramConn)
 	r.peer.mutex.Lock()
-	r.probes.datagrams = datagrams
+	r.probes.datagrams, r.heardAt = datagrams, time.Now()
 	if r.state == pairConnecting {
 		greetLocked(time.Now())
 	}

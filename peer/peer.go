@@ -43,6 +43,7 @@ type Peer struct {
 	election   *seederElection
 	scheduler  *scheduler
 	seenOffers replayFilter
+	liveness   livenessMonitor
 }
 
 // New returns a Peer. It does not wait for the gateway, and joins the swarm at
@@ -133,6 +134,7 @@ func (p *Peer) Close(ctx context.Context) error {
 	p.mutex.Lock()
 	p.maintainLocked(time.Now())
 	p.mutex.Unlock()
+	defer p.uploader.link.Counter.saveChanges()
 	hasConnection := p.connection != nil && !p.isHandedOver()
 	if hasConnection {
 		p.connection.stopEarlierPeers()
@@ -189,7 +191,10 @@ func (p *Peer) runTicker() {
 			return
 		case <-ticker.C:
 			p.mutex.Lock()
-			p.maintainLocked(time.Now())
+			now := time.Now()
+			p.detectSleepLocked(now)
+			p.maintainLivenessLocked(now)
+			p.maintainLocked(now)
 			p.mutex.Unlock()
 		}
 	}

@@ -124,7 +124,6 @@ func (p *Peer) storeChunk(id manifest.ChunkID, data []byte, source Source, finis
 	}
 	if source == SourcePeer {
 		p.downloader.deliveredAt = now
-		p.origin.bandwidth.recordPeerBytes(len(data), now)
 	}
 	evicted := p.cache.evictLocked()
 	p.cache.wakeWaitersLocked(id, nil)

@@ -156,7 +156,10 @@ func (s *sink) handleMessage(message protocol.Message) (err error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()
+	s.heardAt = now
 	switch message := message.(type) {
+	case *peerwire.Heartbeat:
+		return nil
 	case *peerwire.Commitment:
 		s.isFunded, s.relayBudget = true, s.relayBudget+pairing.OffersPerCommitment
 	case *peerwire.Status:

@@ -228,8 +228,8 @@ func (s *source) release(cause error) {
 	s.state = pairDraining
 	p.downloader.sources = slices.DeleteFunc(p.downloader.sources, func(other *source) bool { return other == s })
 	p.downloader.planner.Remove(s.plan, now)
-	if s.hasReachedUploader && (!orderly || !s.staysEligible) && !errors.Is(cause, errSuspended) {
-		p.exclusions.recordPairEnd(s.account, orderly && !s.isStalled, s.isProven(), now)
+	if s.hasReachedUploader && (!orderly || !s.staysEligible) && !isOwnFault(cause) {
+		s.recordExclusionLocked(cause, orderly, now)
 	}
 	s.handleOutcomeLocked(cause, now)
 	switch {

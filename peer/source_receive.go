@@ -64,7 +64,10 @@ func (s *source) handleMessage(message protocol.Message, current *assembly) erro
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()
+	s.heardAt = now
 	switch message := message.(type) {
+	case *peerwire.Heartbeat:
+		return nil
 	case *peerwire.Have:
 		s.recordHaveLocked(message, now)
 	case *peerwire.NotHeld:
@@ -184,7 +187,7 @@ func (s *source) receivePiece(conn Conn, piece *peerwire.Piece, current *assembl
 			peerwire.ErrViolation, *piece, len(remaining), current.receivedSize, chunk.ID.Index)
 	}
 	size, err := io.ReadFull(conn, remaining[:piece.Size])
-	s.recordPiece()
+	s.recordPiece(size)
 	if current.receivedSize += size; err != nil || current.receivedSize < chunk.Size {
 		return err
 	}
@@ -197,10 +200,12 @@ func (s *source) receivePiece(conn Conn, piece *peerwire.Piece, current *assembl
 	return err
 }
 
-func (s *source) recordPiece() {
+func (s *source) recordPiece(size int) {
 	s.peer.mutex.Lock()
 	defer s.peer.mutex.Unlock()
-	s.pieceAt, s.isReceiving = time.Now(), true
+	now := time.Now()
+	s.pieceAt, s.heardAt, s.isReceiving = now, now, true
+	s.peer.origin.bandwidth.recordPeerBytes(size, now)
 }
 
 func (s *source) findRequestedChunk(index uint32) *manifest.Chunk {

@@ -21,6 +21,7 @@ func (p *Peer) Suspend() {
 	p.suspendPairs()
 	p.connection.kept.endAll()
 	p.client.Suspend()
+	p.uploader.link.Counter.saveChanges()
 }
 
 func (p *Peer) suspendPairs() {

@@ -106,6 +106,8 @@ export interface CoreConnection {
   /** Ends every pair, and has written the final redemptions by the time that it returns its promise. */
   suspend(): Promise<void>;
   resume(): Promise<void>;
+  /** Replaces the gateway connection, which may be dead without an error. */
+  handleNetworkChange(): Promise<void>;
   close(): Promise<void>;
 }
 
@@ -187,6 +189,7 @@ export interface CoreSeeder {
   getStatistics(): Promise<SeederStatistics>;
   suspend(): Promise<void>;
   resume(): Promise<void>;
+  handleNetworkChange(): Promise<void>;
   redeem(): Promise<void>;
   close(): Promise<void>;
 }

@@ -1,12 +1,13 @@
-// Settles a session whenever the browser may end its page without further notice.
+// Settles a session whenever the browser may end its page without further notice, and tells it of a new network.
 import type { CoreConnection } from "./core.js";
+import { getNetworkInformation } from "./settings.js";
 
 /** A page that still runs this long after `beforeunload` has stayed, as after a download or a cancelled exit. */
 const UNLOAD_TIMEOUT_MS = 10_000;
 
 /** Follows the life cycle of the page until the returned function is called. */
 export function followPageLifecycle(
-  session: Pick<CoreConnection, "suspend" | "resume" | "redeem">,
+  session: Pick<CoreConnection, "suspend" | "resume" | "redeem" | "handleNetworkChange">,
   handleReturn?: () => void,
 ): () => void {
   let resumeTimer: number | undefined;
@@ -28,6 +29,16 @@ export function followPageLifecycle(
     if (document.hidden) session.redeem().catch(() => undefined);
     else handleReturn?.();
   };
+  const network = getNetworkInformation();
+  let networkType = network?.type;
+  const reportNetworkChange = () => {
+    networkType = network?.type;
+    void session.handleNetworkChange();
+  };
+  // The event also follows each new estimate of the link's speed.
+  const handleNetworkEvent = () => {
+    if (network?.type !== networkType && navigator.onLine) reportNetworkChange();
+  };
   const listeners: [EventTarget, string, () => void][] = [
     [window, "beforeunload", handleBeforeUnload],
     [window, "pagehide", suspendSession],
@@ -35,7 +46,9 @@ export function followPageLifecycle(
     [window, "pageshow", resumeSession],
     [document, "resume", resumeSession],
     [document, "visibilitychange", handleVisibilityChange],
+    [window, "online", reportNetworkChange],
   ];
+  if (network) listeners.push([network, "change", handleNetworkEvent]);
   for (const [target, type, listener] of listeners) target.addEventListener(type, listener);
   return () => {
     clearTimeout(resumeTimer);

@@ -36,6 +36,10 @@ func openConnection(arguments []js.Value) (any, error) {
 			connection.Suspend()
 			return nil, nil
 		},
+		"handleNetworkChange": func([]js.Value) (any, error) {
+			connection.HandleNetworkChange()
+			return nil, nil
+		},
 		"resume": func([]js.Value) (any, error) {
 			connection.Resume()
 			return nil, nil

@@ -141,6 +141,7 @@ func exportSeeder(seeder *seed.Seeder) js.Value {
 	// The methods are never released, since getStatistics also works after close.
 	object, _ := exportMethods(map[string]method{
 		"getStatistics": getStatistics, "suspend": applyToPeers((*peer.Peer).Suspend), "resume": applyToPeers((*peer.Peer).Resume),
+		"handleNetworkChange": applyToPeers((*peer.Peer).HandleNetworkChange),
 		"redeem": applyToPeers(func(p *peer.Peer) {
 			ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
 			defer cancel()

@@ -92,6 +92,8 @@ func (p *pair) handleMessage(ctx context.Context, message protocol.Message) erro
 		return p.sendMessage(&peerwire.Have{Track: message.Track, Start: message.Start, Bitmap: bytes.Repeat([]byte{0xff}, peerwire.MaxWindowLength/8)})
 	case *peerwire.Request:
 		return p.answerRequest(ctx, message.Index)
+	case *peerwire.Heartbeat:
+		return p.sendMessage(message)
 	case *peerwire.FindNeighbours:
 		return p.introduceAccomplices()
 	case *peerwire.SealedOffer:
