@@ -24,6 +24,12 @@ install_programs() {
 	# The tests of the Helm chart run a Kubernetes API server.
 	[ -x "$kubernetes_directory/bin/helm" ] ||
 		micromamba create -y -q -p "$kubernetes_directory" -c conda-forge kubernetes-helm kubernetes-server kubernetes-client etcd
+
+	# The tests of the off-site backup run an S3 server on loopback.
+	if [ ! -x bin/tools/weed ]; then
+		micromamba create -y -q -p "$PWD/bin/tools/seaweedfs" -c conda-forge seaweedfs
+		ln -sf seaweedfs/bin/weed bin/tools/weed
+	fi
 }
 
 install_test_runner() {

@@ -8,7 +8,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"path/filepath"
 	"strings"
 	"time"
 
@@ -18,47 +17,13 @@ import (
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/base/httpserver"
 	"github.com/novellastream/chunkpay/internal/storage/archive"
+	"github.com/novellastream/chunkpay/internal/storage/bucket"
 )
 
 // minRetention prevents the deletion of entries that a reader is still replaying.
 const minRetention = time.Hour
 
 func init() { registerCommand(newBackupCommand) }
-
-// addArchiveFlag adds the flag --archive, which getArchiveDirectory reads.
-func addArchiveFlag(command *cobra.Command) {
-	command.Flags().String("archive", "", "archive `directory` (default: archive in the cluster directory)")
-}
-
-func getArchiveDirectory(command *cobra.Command) string {
-	return cmp.Or(command.Flag("archive").Value.String(), filepath.Join(getDirectory(command), "archive"))
-}
-
-// openArchive opens the archive for reading.
-func openArchive(command *cobra.Command) (*archive.Archive, error) {
-	settings, err := loadCluster(command)
-	if err != nil {
-		return nil, err
-	}
-	stored, err := archive.Open(getArchiveDirectory(command), settings.ID)
-	if err != nil {
-		return nil, err
-	}
-	return stored, stored.CheckShardCount(settings.ShardCount)
-}
-
-// updateArchive calls update with the archive locked for writing.
-func updateArchive(command *cobra.Command, update func(*archive.Writer) error) error {
-	settings, err := loadCluster(command)
-	if err != nil {
-		return err
-	}
-	writer, err := archive.OpenWriter(getArchiveDirectory(command), settings.ID, settings.ShardCount)
-	if err != nil {
-		return err
-	}
-	return errors.Join(update(writer), writer.Close())
-}
 
 func newBackupCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -68,11 +33,13 @@ func newBackupCommand() *cobra.Command {
 		Long: "Copy the ledger's feed into an archive, and continue an existing archive where it ends.\n" +
 			"The archive serves restore, statement, events, rings and audit --offline.\n" +
 			"With --from-disk, read the disks of stopped brokers instead, and leave them unchanged. Pass all surviving disks at once.\n" +
-			"It holds no keys: back up the cluster directory's configuration and keys separately.",
+			"With --archive s3://BUCKET/PREFIX, keep a local working copy, and mirror it into that bucket; see `chunkpay bucket`.\n" +
+			"It holds no keys: back up the cluster directory's configuration and keys separately, or with `chunkpay bucket upload-keys`.",
 		Example: "  chunkpay backup --archive /backup/chunkpay\n  chunkpay backup --archive /backup/chunkpay --follow\n" +
+			"  chunkpay backup --archive s3://backups/prod --follow\n" +
 			"  chunkpay backup --archive /backup/chunkpay --from-disk disks/broker-1 disks/broker-3",
 	}
-	addArchiveFlag(command)
+	addArchiveOrBucketFlags(command)
 	follow := command.Flags().Bool("follow", false, "keep the archive about one second behind the cluster, until stopped")
 	metricsAddress := command.Flags().String("metrics", "", "with --follow, serve /metrics, /healthz and /readyz over plain HTTP at this `host:port`")
 	retention := command.Flags().Duration("retain", archive.DefaultRetention,
@@ -86,7 +53,7 @@ func newBackupCommand() *cobra.Command {
 			return errors.New("--metrics requires --follow")
 		}
 		ctx, source := command.Context(), client.NewFeedClient()
-		return updateArchive(command, func(writer *archive.Writer) error {
+		return updateMirroredArchive(command, func(writer *archive.Writer, mirror *bucket.Mirror) error {
 			if command.Flags().Changed("retain") {
 				if err := writer.SetRetention(*retention); err != nil {
 					return err
@@ -99,12 +66,15 @@ func newBackupCommand() *cobra.Command {
 			} else if err != nil {
 				return err
 			}
+			var err error
 			if *follow {
 				slog.Info("following the feed", "archive", getArchiveDirectory(command))
-				if err := followFeed(ctx, writer, source, *metricsAddress); err != nil {
-					return err
-				}
-			} else if err := writer.Summarize(ctx, source); err != nil {
+				err = followFeed(ctx, writer, mirror, source, *metricsAddress)
+			} else {
+				err = writer.Summarize(ctx, source)
+			}
+			// After a failure, such as the loss of all brokers, the bucket still gets what the working copy has.
+			if err := errors.Join(err, uploadArchive(ctx, mirror)); err != nil {
 				return err
 			}
 			return printBackup(command, writer.ListReports())
@@ -121,6 +91,9 @@ func printBackup(command *cobra.Command, reports []archive.ShardReport) error {
 	}
 	err := printResult(command, reports, func(output io.Writer) {
 		fmt.Fprintf(output, "Archived %d shards in %s.\n", len(reports), getArchiveDirectory(command))
+		if hasBucket(command) {
+			fmt.Fprintf(output, "The bucket %s has the same state.\n", command.Flag("archive").Value)
+		}
 		if entryGapCount > 0 {
 			fmt.Fprintf(output, "The entries have %d gaps, in which `events` and `rings` lack single chunk payments.\n", entryGapCount)
 		}
@@ -143,17 +116,27 @@ func describeDamage(reports []archive.ShardReport) error {
 	return fmt.Errorf("the new entries are archived, but %w:\n%s", archive.ErrDamaged, strings.Join(damage, "\n"))
 }
 
-// followFeed keeps the archive current until ctx ends, and serves its monitoring
-// routes unless metricsAddress is empty.
-func followFeed(ctx context.Context, writer *archive.Writer, source archive.Source, metricsAddress string) error {
+// followFeed keeps the archive current until ctx ends, and also the bucket of mirror unless that
+// is nil. It serves their monitoring routes unless metricsAddress is empty.
+func followFeed(ctx context.Context, writer *archive.Writer, mirror *bucket.Mirror, source archive.Source, metricsAddress string) error {
 	group, ctx := errgroup.WithContext(ctx)
+	var parts []archive.Monitored
+	if mirror != nil {
+		parts = append(parts, mirror)
+	}
 	if metricsAddress != "" {
 		listener, err := net.Listen("tcp", metricsAddress)
 		if err != nil {
 			return fmt.Errorf("--metrics: %w", err)
 		}
 		slog.Info("serving metrics", "address", listener.Addr())
-		group.Go(func() error { return httpserver.Serve(ctx, listener, writer.NewMonitoringHandler()) })
+		group.Go(func() error { return httpserver.Serve(ctx, listener, writer.NewMonitoringHandler(parts...)) })
+	}
+	if mirror != nil {
+		group.Go(func() error {
+			mirror.Follow(ctx)
+			return nil
+		})
 	}
 	group.Go(func() error { return writer.Follow(ctx, source) })
 	return group.Wait()

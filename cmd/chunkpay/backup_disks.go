@@ -14,6 +14,8 @@ import (
 	"github.com/novellastream/chunkpay/internal/broker/diskimport"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/storage/archive"
+	"github.com/novellastream/chunkpay/internal/storage/bucket"
+	"github.com/novellastream/chunkpay/internal/storage/feed"
 )
 
 // addFromDiskFlag adds --from-disk to the backup command. An import reaches no broker, and so needs no admin token.
@@ -50,7 +52,7 @@ func importDisks(command *cobra.Command, directories []string) error {
 		return err
 	}
 	defer disks.Close()
-	return updateArchive(command, func(writer *archive.Writer) error {
+	return updateMirroredArchive(command, func(writer *archive.Writer, mirror *bucket.Mirror) error {
 		results, err := disks.Import(command.Context(), writer)
 		if err != nil {
 			return err
@@ -58,7 +60,7 @@ func importDisks(command *cobra.Command, directories []string) error {
 		if err := printResult(command, results, func(output io.Writer) { printImport(output, results) }); err != nil {
 			return err
 		}
-		return describeDamage(writer.ListReports())
+		return errors.Join(describeDamage(writer.ListReports()), uploadArchive(command.Context(), mirror))
 	})
 }
 
@@ -75,7 +77,7 @@ func printImport(output io.Writer, results []diskimport.ShardResult) {
 		case diskimport.CoverageNone:
 			fmt.Fprintf(output, "Shard %d is on none of the disks, so only the archive has it.\n", result.Shard)
 		}
-		printOmissions(output, result.Omitted)
+		printOmissions(output, "Left out, because they are not known to be committed", result.Omitted)
 	}
 	if slices.ContainsFunc(results, func(result diskimport.ShardResult) bool { return result.Coverage == diskimport.CoverageComplete }) {
 		fmt.Fprintln(output, "A majority has every acknowledged write only if each disk is as its broker last left it. "+
@@ -87,13 +89,13 @@ func printImport(output io.Writer, results []diskimport.ShardResult) {
 	fmt.Fprintln(output, "The disks are unchanged. Continue with `chunkpay restore`.")
 }
 
-func printOmissions(output io.Writer, omitted diskimport.Omissions) {
+func printOmissions(output io.Writer, heading string, omitted feed.Omissions) {
 	var counts []string
 	for _, name := range slices.Sorted(maps.Keys(omitted.OperationCounts)) {
 		counts = append(counts, fmt.Sprintf("%d %s", omitted.OperationCounts[name], name))
 	}
 	if len(counts) > 0 {
-		fmt.Fprintf(output, "  Left out, because they are not known to be committed: %s.\n", strings.Join(counts, ", "))
+		fmt.Fprintf(output, "  %s: %s.\n", heading, strings.Join(counts, ", "))
 	}
 	for _, write := range omitted.AdminWrites {
 		fmt.Fprintf(output, "  %s %s, account %v, reference %q\n", write.Time.Format(time.RFC3339Nano), write.Operation, write.Account, write.Reference)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -25,6 +26,10 @@ func TestEveryFlagForAPathRefusesAURL(t *testing.T) {
 			if !mentionsPath || !strings.HasPrefix(flag.Value.Type(), "string") || slices.Contains(otherNames, flag.Name) {
 				return
 			}
+			if strings.Contains(flag.Usage, "s3://BUCKET/PREFIX") {
+				checkBucketFlag(t, command, flag)
+				return
+			}
 			if flag.Value.Set("s3://bucket/path") == nil {
 				t.Errorf("%s --%s accepts a URL; its usage needs the placeholder `file` or `directory`", command.CommandPath(), flag.Name)
 			}
@@ -35,6 +40,29 @@ func TestEveryFlagForAPathRefusesAURL(t *testing.T) {
 		}
 	}
 	checkCommand(newRootCommand())
+}
+
+// checkBucketFlag checks a flag that documents a bucket. It must take no URL for a local path.
+func checkBucketFlag(t *testing.T, command *cobra.Command, flag *pflag.Flag) {
+	for _, other := range []string{"gs://bucket/path", "s3:/bucket/path", " s3://bucket/path"} {
+		if flag.Value.Set(other) == nil {
+			t.Errorf("%s --%s accepts %q", command.CommandPath(), flag.Name, other)
+		}
+	}
+	testutil.RequireNoError(t, flag.Value.Set("s3://bucket/path"))
+	testutil.RequireEqual(t, "use of a bucket by "+command.CommandPath(), hasBucket(command), true)
+}
+
+func TestUntilNeedsATimeZone(t *testing.T) {
+	expected := time.Date(2027, 3, 1, 14, 5, 0, 0, time.UTC)
+	for _, text := range []string{"2027-03-01T14:05:00Z", "2027-03-01 14:05:00.000z ", "2027-03-01T09:05-05:00"} {
+		testutil.RequireEqual(t, text, testutil.Must(parseUntil(text)).UTC(), expected)
+	}
+	for _, text := range []string{"", "2027-03-01T14:05:00", "2027-03-01", "14:05", "0001-01-01T00:00:00Z"} {
+		if until, err := parseUntil(text); err == nil {
+			t.Errorf("parseUntil(%q) = %v, expected an error", text, until)
+		}
+	}
 }
 
 func TestURLInTheEnvironmentCreatesNoDirectory(t *testing.T) {

@@ -26,6 +26,7 @@ func initializeDrill(command *cobra.Command, productionDirectory, originAddress 
 	}
 	drill, loopback := config.NewCluster(), []string{"127.0.0.1"}
 	drill.ShardCount, drill.ReplicaCount, drill.Payments = production.ShardCount, 1, production.Payments
+	drill.IsDrill = true
 	drill.Origin.Address = originAddress
 	// A runtime record is named by the cluster's ID and the broker's, which production shares.
 	drill.Broker.RuntimeDirectory = "none"

@@ -38,6 +38,8 @@ type Cluster struct {
 	ID           string `toml:"id"`
 	ShardCount   uint16 `toml:"shard_count"`
 	ReplicaCount int    `toml:"replica_count"`
+	// IsDrill marks a cluster of `init --drill-of`, whose restores discard nothing of production.
+	IsDrill bool `toml:"drill,omitempty"`
 	// OverrideGeneration is the highest generation that `broker override`, or an abandoned restore, has
 	// started under a release up to 0.5.0. The next restore starts a higher one, and clears it.
 	OverrideGeneration uint16 `toml:"override_generation,omitzero"`

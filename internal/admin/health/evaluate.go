@@ -54,6 +54,7 @@ func (r *Report) evaluateCluster(o *observation, audit *auditOutcome) {
 	r.evaluateGateways(o)
 	r.evaluateOrigin(o.origin)
 	r.evaluateBackup(o.backup)
+	r.checkUploadedKeys(o.keyUploadErr)
 	r.evaluateAudit(audit)
 	r.evaluateRates()
 	r.checkHeadroom(config.RoleGateway, r.Rates.GatewayHeadroom, "Add gateway hosts, or lower `chunkpay settings --rollout`.")
@@ -169,7 +170,7 @@ func (r *Report) evaluateOrigin(origin *probe) {
 }
 
 func (r *Report) evaluateBackup(backup *probe) {
-	const advice = "Read its log. The usual causes are an expired token, a full disk and an outdated chunkpay.toml."
+	const advice = "Read its log. The usual causes are an expired token, a full disk, an outdated chunkpay.toml and an outage of its bucket."
 	if backup != nil {
 		if damagedCount, _ := backup.metrics.sumValues("chunkpay_archive_damaged_files"); damagedCount > 0 {
 			r.addProblem(Warning, fmt.Sprintf("The archive has %s.", formatCount(int(damagedCount), "damaged file")), "",

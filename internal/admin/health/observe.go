@@ -15,6 +15,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/base/httpserver"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/config/bundle"
 	"github.com/novellastream/chunkpay/internal/rpc/registry"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -36,6 +37,8 @@ type observation struct {
 	brokers, gateways []*probe
 	// acceptsLostHistory is Monitor.AcceptsLostHistory.
 	acceptsLostHistory bool
+	// keyUploadErr says why the bucket lacks the keys of the cluster directory.
+	keyUploadErr error
 	// These are nil if the configuration names no such thing.
 	pool, origin, backup *probe
 }
@@ -77,6 +80,7 @@ func observeCluster(ctx context.Context, cluster *config.Cluster, client *adminc
 	if url := findOriginURL(cluster); url != "" {
 		o.origin = startProbe("origin", url, viewerTLS, func(p prober) error { return p.checkURL(url, http.StatusInternalServerError) })
 	}
+	o.keyUploadErr = bundle.CheckUpload(cluster)
 	if address := cluster.Monitoring.BackupAddress; address != "" {
 		o.backup = startProbe("backup", address, nil, func(p prober) error { return p.scrapeNode("http://" + address) })
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/replica/core"
 	"github.com/novellastream/chunkpay/internal/storage/archive"
+	"github.com/novellastream/chunkpay/internal/storage/feed"
 )
 
 // maxSharePerImport limits the shards in memory to this fraction of all. Each is held up to three times: by the selected
@@ -42,7 +43,8 @@ type ShardResult struct {
 	// IsOfOtherRestore is true if the disks have run under another restore than the configuration names.
 	IsOfOtherRestore bool `json:"is_of_other_restore,omitempty"`
 	// Omitted describes the entries of the disks that are not known to be committed, and that the archive lacks.
-	Omitted Omissions `json:"omitted,omitzero"`
+	// Each may or may not have been acknowledged.
+	Omitted feed.Omissions `json:"omitted,omitzero"`
 }
 
 // Import extends the archive of writer by what the disks have. It can be repeated.

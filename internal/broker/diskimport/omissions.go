@@ -1,29 +1,9 @@
 package diskimport
 
 import (
-	"time"
-
-	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/ledger"
-	"github.com/novellastream/chunkpay/internal/ledger/op"
-	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/internal/storage/feed"
 )
-
-// Omissions describes entries that an import has left out. Each may or may not have been acknowledged.
-type Omissions struct {
-	// OperationCounts counts, by name, the operations that a viewer or an admin caller has requested.
-	OperationCounts map[string]int `json:"operation_counts,omitempty"`
-	// AdminWrites lists those of them that concern one account and come from the admin API. Their sender can repeat them.
-	AdminWrites []OmittedWrite `json:"admin_writes,omitempty"`
-}
-
-// OmittedWrite is one item of the admin API.
-type OmittedWrite struct {
-	Time      time.Time         `json:"time"`
-	Operation string            `json:"operation"`
-	Account   payword.AccountID `json:"account"`
-	Reference string            `json:"reference,omitempty"`
-}
 
 // omittedEntry is an entry of a log, with the entry count of its shard after it.
 type omittedEntry struct {
@@ -32,7 +12,7 @@ type omittedEntry struct {
 }
 
 // describeOmissions describes each of entries once, unless the archive has an entry at its count.
-func describeOmissions(entries []omittedEntry, archivedCount uint64) (omissions Omissions, _ error) {
+func describeOmissions(entries []omittedEntry, archivedCount uint64) (omissions feed.Omissions, _ error) {
 	isDescribed := map[string]bool{}
 	for _, entry := range entries {
 		if entry.entryCount <= archivedCount || isDescribed[string(entry.data)] {
@@ -44,29 +24,8 @@ func describeOmissions(entries []omittedEntry, archivedCount uint64) (omissions 
 			return omissions, err
 		}
 		for _, operation := range operations {
-			omissions.addOperation(entryTime, operation)
+			omissions.AddOperation(entryTime, operation)
 		}
 	}
 	return omissions, nil
-}
-
-func (o *Omissions) addOperation(entryTime time.Time, operation ledger.ListedOperation) {
-	definition := operation.Definition()
-	if definition.Sender == op.SenderLeader {
-		return
-	}
-	if o.OperationCounts == nil {
-		o.OperationCounts = map[string]int{}
-	}
-	o.OperationCounts[definition.Name]++
-	account := operation.RoutingKey()
-	if definition.Outcomes == op.StoreNoOutcome || account == nil {
-		return
-	}
-	write := OmittedWrite{Time: entryTime, Operation: definition.Name, Account: *account}
-	var note op.Note
-	if _, isReferenced := operation.Operation.(op.Referenced); isReferenced && codec.Decode(operation.Text, &note) == nil {
-		write.Reference = note.Reference
-	}
-	o.AdminWrites = append(o.AdminWrites, write)
 }

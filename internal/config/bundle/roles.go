@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/config/keystore"
 )
 
 // backupEnvironmentName is the file with the backup's admin token, in backupTokenVariable.
@@ -48,13 +49,17 @@ func listPatterns(cluster *config.Cluster, node config.Identity) []string {
 		return append(patterns, ownKey+".key", ownKey+".crt", "keys/public.key", "keys/public.crt", "keys/account.key", "keys/ticket.key")
 	case config.RoleOrigin:
 		return append(patterns, "keys/publisher.pub", entitlementKeyPattern)
+	case config.RoleBackup:
+		if cluster.HasBucketKey(keystore.IndexName) {
+			return append(patterns, "keys/"+keystore.IndexName+".key", "keys/"+keystore.RecipientFileName)
+		}
 	default:
 	}
 	return patterns
 }
 
 // privilegedPatterns matches the keys that can create credit, logins, titles or nodes.
-var privilegedPatterns = []string{"ledger-*.key*", "broker-*.key*", "ca.key", "ca-next.key", "admin*.key", "login.key", "publisher.key"}
+var privilegedPatterns = []string{"ledger-*.key*", "broker-*.key*", "ca.key", "ca-next.key", "admin*.key", "login.key", "publisher.key", "seal.key"}
 
 // listPrivilegedKeys returns the privileged keys in a cluster directory that this process can read.
 func listPrivilegedKeys(directory string) (names []string) {

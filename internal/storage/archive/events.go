@@ -52,6 +52,8 @@ type eventReader struct {
 	// waitsForNotes ends the replay before the first entry whose notes the backup has yet to fetch.
 	waitsForNotes bool
 	observe       func(*Event)
+	// observeEntry, if set, receives each entry after the cursor after, before its events.
+	observeEntry func(entry []byte) error
 	// maxMillis is Event.MaxEarlierMillis for the next events.
 	maxMillis int64
 	// failure ends the replay at a gap.
@@ -107,6 +109,12 @@ func (a *Archive) replayEvents(ctx context.Context, shard uint16, r *eventReader
 			r.entryEvents = append(r.entryEvents, Event{Shard: shard, Event: *event, EntryCount: r.cursor.EntryCount})
 		}
 	})
+	r.beforeEntry = func(entry []byte) error {
+		if r.observeEntry == nil || !r.cursor.isAfter(r.after.Cursor) {
+			return nil
+		}
+		return r.observeEntry(entry)
+	}
 	r.afterEntry, r.onGap = r.emitEntry, r.emitGap
 	r.beforeGap = func() { r.cursorBeforeGap, r.closedBeforeGap = r.cursor, slices.Clone(r.recorder.GetCatalog().Closed) }
 	if err = r.checkHash(); err == nil {

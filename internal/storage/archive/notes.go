@@ -174,12 +174,31 @@ func (s *shardFetcher) deleteRecentNotes(position ledger.Position) error {
 	return s.notes.recentNotes.DeleteOthers(nil, position)
 }
 
-// readUnfiledNotes returns the open notes, and those recent notes that overlap segment.
+// readUnfiledNotes returns the open notes, and those of the other files that overlap segment.
 // The callers report damage of the former, and findFirstLostNote that of the latter.
 func (s *noteStore) readUnfiledNotes(segment history.Segment) noteIndex {
 	index, _ := s.readOpenNotes()
 	s.addRecentNotes(&index, segment)
+	// A restore to a time closes a segment early, whose notes are in the file of the whole segment.
+	content := s.history.getCatalog()
+	for _, listed := range content.Segments {
+		if !listed.AwaitsNotes && isLongerSegment(listed.Segment, segment) {
+			records, _ := s.history.store.Read(listed.Segment)
+			index.addRecords(records)
+		}
+	}
+	for _, discarded := range content.Discarded {
+		if isLongerSegment(discarded.Segment, segment) {
+			records, _ := s.discardedNotes.Read(discarded.Segment)
+			index.addRecords(records)
+		}
+	}
 	return index
+}
+
+// isLongerSegment reports whether other starts where segment does, and has all of its entries that can have items.
+func isLongerSegment(other, segment history.Segment) bool {
+	return other != segment && other.Start == segment.Start && other.End.EntryCount >= findLastItemEntry(segment)
 }
 
 func (s *noteStore) addRecentNotes(index *noteIndex, segment history.Segment) {

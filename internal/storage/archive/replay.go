@@ -30,6 +30,8 @@ type replayer struct {
 	cursor Cursor
 	// forkTimeline, unless it is 0, is the number of a timeline that readMore does not enter.
 	forkTimeline uint64
+	// until, unless it is zero, ends the replay before the first later entry, and at the first gap.
+	until time.Time
 	// pending holds verified records that are not applied yet.
 	pending []byte
 	// replayedSize counts the bytes of applied entries.
@@ -42,10 +44,11 @@ type replayer struct {
 	// pendingSpills holds the indexes of those that the backup has yet to derive from its entries.
 	pendingSpills map[int]bool
 	// beforeGap and onGap, if set, are called on both sides of each gap, and
-	// afterEntry after each entry.
-	beforeGap  func()
-	onGap      func(before, after *ledger.Snapshot)
-	afterEntry func() error
+	// beforeEntry and afterEntry on both sides of each entry.
+	beforeEntry func(entry []byte) error
+	beforeGap   func()
+	onGap       func(before, after *ledger.Snapshot)
+	afterEntry  func() error
 }
 
 // newReplayer starts at the last intact snapshot that accept accepts, or else at the empty shard.
@@ -111,6 +114,9 @@ func (r *replayer) applyPending(ctx context.Context, frontiers []ledger.Frontier
 		if err == nil && !ready {
 			ready, err = r.state.HasDependencies(record.Entry, frontiers)
 		}
+		if err == nil && ready && !r.until.IsZero() {
+			ready, err = isEntryUpTo(record.Entry, r.until)
+		}
 		if err == nil && ready {
 			err = r.applyRecord(&record)
 		}
@@ -127,6 +133,11 @@ func (r *replayer) applyPending(ctx context.Context, frontiers []ledger.Frontier
 
 func (r *replayer) applyRecord(record *feed.Record) error {
 	r.cursor.EntryCount = record.Position.EntryCount
+	if r.beforeEntry != nil {
+		if err := r.beforeEntry(record.Entry); err != nil {
+			return err
+		}
+	}
 	if err := r.recorder.Apply(record.Entry, nil); err != nil {
 		return err
 	}
@@ -149,7 +160,7 @@ func (r *replayer) applyRecord(record *feed.Record) error {
 	return nil
 }
 
-// isBlocked reports, after advance, whether the next entry lacks its dependencies.
+// isBlocked reports, after advance, whether the next entry lacks its dependencies, or is later than r.until.
 func (r *replayer) isBlocked() bool { return len(r.pending) > 0 }
 
 // readMore fills pending or crosses a gap, and reports whether it did either.
@@ -166,7 +177,7 @@ func (r *replayer) readMore() (more bool, err error) {
 	stop, log := r.cursor, r.timeline.log
 	hasDeletedSnapshot := false
 	for _, file := range snapshots {
-		if r.forkTimeline != 0 && file.timeline.number >= r.forkTimeline {
+		if !r.until.IsZero() || r.forkTimeline != 0 && file.timeline.number >= r.forkTimeline {
 			break
 		}
 		if !file.getCursor().isAfter(stop) {
@@ -219,10 +230,15 @@ func (r *replayer) crossGap(file snapshotFile) bool {
 func (r *replayer) hasReachedEnd(end Cursor) bool { return !end.isAfter(r.cursor) }
 
 func (a *Archive) newReplayers(accept func(snapshotFile) bool) []*replayer {
+	return a.createReplayers(func(shard *shardArchive) *replayer { return shard.newReplayer(accept) })
+}
+
+// createReplayers calls create for all shards concurrently.
+func (a *Archive) createReplayers(create func(*shardArchive) *replayer) []*replayer {
 	replayers := make([]*replayer, len(a.shards))
 	var loads sync.WaitGroup
 	for _, shard := range a.shards {
-		loads.Go(func() { replayers[shard.id] = shard.newReplayer(accept) })
+		loads.Go(func() { replayers[shard.id] = create(shard) })
 	}
 	loads.Wait()
 	return replayers

@@ -29,6 +29,10 @@ type RestoreOptions struct {
 	MinGeneration uint16
 	// AcceptDataLoss restores what is readable of a damaged archive.
 	AcceptDataLoss bool
+	// Until, unless it is zero, discards the later entries of each shard, apart from their erasures.
+	Until time.Time
+	// ConfirmDiscard, if set, receives what Until discards. Its error ends the restore.
+	ConfirmDiscard func(*Discarded) error
 	// EditMetadata, if set, returns the record that replaces the one of a shard. Its calls are concurrent.
 	EditMetadata func(record []byte) ([]byte, error)
 }
@@ -52,18 +56,20 @@ type Restored struct {
 	HasOutdatedNames bool `json:"has_outdated_names"`
 	// Damage describes the damaged files that the restore needed.
 	Damage []string `json:"damage"`
+	// Discarded is nil without RestoreOptions.Until.
+	Discarded *Discarded `json:"discarded,omitempty"`
 	// WriteOff is the value that payees have redeemed from chains whose payment is lost, less the value that payers
 	// have settled for lost redemptions. Audit has the sum of all restores.
 	WriteOff int64              `json:"restore_write_off"`
 	Audit    ledger.AuditResult `json:"audit"`
 }
 
-// Restore rebuilds every shard from its last snapshot and all entries after it,
+// Restore rebuilds every shard from its last snapshot and all entries after it, or those up to options.Until,
 // aligns the shards, and starts a new generation, in which no lost chain can
 // be redeemed. The shards may end at any times. It changes no account.
 func (w *Writer) Restore(ctx context.Context, options RestoreOptions) (*Restored, error) {
 	w.checkFirstFetch()
-	replayers := w.newReplayers(acceptAny)
+	replayers := w.createReplayers(func(shard *shardArchive) *replayer { return shard.newReplayerUntil(options.Until) })
 	restored := &Restored{Damage: []string{}}
 	var ledgers []*ledger.Shard
 	writeErrors := make([]error, len(replayers))
@@ -95,6 +101,11 @@ func (w *Writer) Restore(ctx context.Context, options RestoreOptions) (*Restored
 	if err := restored.checkDamage(replayers, options.AcceptDataLoss); err != nil {
 		return nil, err
 	}
+	if !options.Until.IsZero() {
+		if err := w.prepareDiscard(ctx, replayers, options, restored); err != nil {
+			return nil, err
+		}
+	}
 	_ = forEachShard(replayers, func(r *replayer) error { // cannot fail
 		ledger.ReclaimReferences(ledgers, r.state, r.readSpillsSince(restored.Time))
 		return nil
@@ -107,6 +118,9 @@ func (w *Writer) Restore(ctx context.Context, options RestoreOptions) (*Restored
 	}
 	restored.Generation = max(newestGeneration+1, options.MinGeneration)
 	if err := errors.Join(restored.startGeneration(options.EditMetadata), errors.Join(writeErrors...), forEachShard(replayers, (*replayer).writeSpills)); err != nil {
+		return nil, err
+	}
+	if err := restored.repeatErasures(); err != nil {
 		return nil, err
 	}
 	restored.WriteOff = ledger.AlignShards(ledgers)
@@ -166,7 +180,7 @@ func (r *Restored) checkDamage(replayers []*replayer, isAccepted bool) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		end, _ := s.entries.findEnd()
-		losesEntries = losesEntries || !shard.hasReachedEnd(end) || s.entries.inventoryErr != nil
+		losesEntries = losesEntries || !shard.hasReachedEnd(end) && shard.until.IsZero() || shard.isStoppedByDamage() || s.entries.inventoryErr != nil
 		losesHistory = losesHistory || historyErr != nil
 		for _, err := range appendError(shard.damage, historyErr) {
 			r.Damage = append(r.Damage, err.Error())

@@ -21,17 +21,26 @@ import (
 const indexKeyLabel, sealKeyLabel = "chunkpay bucket index 1", "chunkpay bucket keys 1"
 
 // RecoveryKey is the private key that reads a bucket.
-type RecoveryKey struct{ identity *age.X25519Identity }
+type RecoveryKey struct{ identity *age.HybridIdentity }
 
 // WriterKey encrypts and signs one kind of record. It cannot decrypt.
 type WriterKey struct {
-	Recipient  *age.X25519Recipient
+	Recipient  *age.HybridRecipient
 	SigningKey ed25519.PrivateKey
+}
+
+// NewWriterKey returns the key that encrypts to recipient, which is the public part of a recovery key as text.
+func NewWriterKey(recipient string, signingKey ed25519.PrivateKey) (WriterKey, error) {
+	parsed, err := age.ParseHybridRecipient(recipient)
+	if err != nil {
+		return WriterKey{}, fmt.Errorf("the public part of the recovery key is damaged: %w", err)
+	}
+	return WriterKey{parsed, signingKey}, nil
 }
 
 // GenerateRecoveryKey returns a new key.
 func GenerateRecoveryKey() (RecoveryKey, error) {
-	identity, err := age.GenerateX25519Identity()
+	identity, err := age.GenerateHybridIdentity()
 	return RecoveryKey{identity}, err
 }
 
@@ -40,7 +49,7 @@ func (k RecoveryKey) Encode() []byte {
 	return fmt.Appendf(nil, "# chunkpay recovery key\n# public key: %s\n%s\n", k.identity.Recipient(), k.identity)
 }
 
-// ReadRecoveryKey reads a file with the result of Encode, or of age-keygen.
+// ReadRecoveryKey reads a file with the result of Encode, or of `age-keygen -pq`.
 func ReadRecoveryKey(path string) (RecoveryKey, error) {
 	content, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) && strings.HasPrefix(path, "AGE-SECRET-KEY-") {
@@ -57,9 +66,9 @@ func ReadRecoveryKey(path string) (RecoveryKey, error) {
 	if err != nil {
 		return RecoveryKey{}, fmt.Errorf("%s is not a recovery key: %w", path, err)
 	}
-	identity, isSupported := identities[0].(*age.X25519Identity)
+	identity, isSupported := identities[0].(*age.HybridIdentity)
 	if !isSupported || len(identities) > 1 {
-		return RecoveryKey{}, fmt.Errorf("%s must hold exactly one key, which starts with AGE-SECRET-KEY-1", path)
+		return RecoveryKey{}, fmt.Errorf("%s must hold exactly one key, a post-quantum one that starts with AGE-SECRET-KEY-PQ-1", path)
 	}
 	return RecoveryKey{identity}, nil
 }
@@ -87,7 +96,7 @@ var (
 func (k WriterKey) encryptContent(content []byte) ([]byte, error) {
 	compressed := compressor.EncodeAll(content, nil)
 	// The format adds a header, and 16 bytes for each 64 KiB.
-	output := bytes.NewBuffer(make([]byte, 0, len(compressed)+len(compressed)>>10+1024))
+	output := bytes.NewBuffer(make([]byte, 0, len(compressed)+len(compressed)>>10+2048))
 	writer, err := age.Encrypt(output, k.Recipient)
 	if err != nil {
 		return nil, err

@@ -29,6 +29,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 
 	"github.com/novellastream/chunkpay/internal/base/retry"
 )
@@ -89,11 +90,13 @@ func (t *countingTransport) RoundTrip(request *http.Request) (*http.Response, er
 // OpenStore returns the store at location, which is s3://BUCKET/PREFIX. It reads the endpoint, the
 // region and the credentials from the AWS_* variables, and sends no request.
 func OpenStore(location string) (Store, error) {
-	if !IsURL(location) {
+	s := new(s3Store)
+	if IsURL(location) {
+		s.bucket, s.prefix, _ = strings.Cut(location[len(urlScheme):], "/")
+	}
+	if s3utils.CheckValidBucketName(s.bucket) != nil {
 		return nil, fmt.Errorf("location is %q, expected s3://BUCKET/PREFIX", location)
 	}
-	s := new(s3Store)
-	s.bucket, s.prefix, _ = strings.Cut(location[len(urlScheme):], "/")
 	if s.prefix = strings.Trim(s.prefix, "/"); s.prefix != "" {
 		s.prefix += "/"
 	}
