@@ -143,7 +143,7 @@ func TestRestoreKeepsEveryArchivedAcknowledgement(t *testing.T) {
 	h.requireOutput("statement "+payee.subject, true, "Gap: a restore or an override")
 	h.requireOutput("backup --retain 48h", true, "Archived")
 	h.requireOutput("statement --json "+payee.subject, true, fmt.Sprintf(`"closing_total": %d`, 45*earning))
-	h.requireOutput("audit --offline", true, "across 4 gaps")
+	h.requireOutput("audit --offline", true, "across 0 gaps")
 	h.requireOutput("events", true, `"kind":"earned"`)
 }
 

@@ -48,7 +48,12 @@ func (a *Archive) Audit(ctx context.Context) (*Audit, error) {
 	for id, r := range replayers {
 		auditors[id] = &shardAuditor{id: uint16(id), balances: map[payword.AccountID]protocol.Balance{}}
 		r.recorder.SetObserver(auditors[id].applyEvent)
-		r.onGap = auditors[id].crossGap
+		r.onGap = func(before, after *ledger.Snapshot) {
+			// A restore changes no account, so the balances that the events give stay valid.
+			if !r.isContinuation {
+				auditors[id].crossGap(before, after)
+			}
+		}
 		r.recordPendingSpills()
 	}
 	if err := advanceToCut(ctx, replayers); err != nil {

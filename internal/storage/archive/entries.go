@@ -51,6 +51,8 @@ type timeline struct {
 	// followsRollback is true if the timeline repeats entry counts of the previous one within a generation.
 	// Only releases up to 0.5 added such timelines.
 	followsRollback bool
+	// base is the end of the previous timeline, if this one starts with the state that a restore has made of it. No event lies between the two.
+	base *ledger.Position
 }
 
 func (s *entryStore) openTimeline(number uint64) (t *timeline, err error) {
@@ -118,6 +120,14 @@ func storeSnapshot(t *timeline, position ledger.Position, write func(io.Writer) 
 	err := writeFile(file.getPath(), func(output io.Writer) error { return write(io.MultiWriter(output, hasher)) })
 	file.Checksum = hasher.Sum64()
 	return file, err
+}
+
+// copySnapshot is storeSnapshot with the content of input.
+func copySnapshot(t *timeline, position ledger.Position, input io.Reader) (snapshotFile, error) {
+	return storeSnapshot(t, position, func(output io.Writer) error {
+		_, err := io.Copy(output, input)
+		return err
+	})
 }
 
 // addSnapshot lists a result of storeSnapshot, and its timeline if that is new.

@@ -225,7 +225,7 @@ func (r *eventReader) readRecords(segment history.Segment) []history.Record {
 func (r *eventReader) emitGap(before, after *ledger.Snapshot) {
 	r.maxMillis = max(r.maxMillis, before.Time().UnixMilli())
 	defer func() { r.maxMillis = max(r.maxMillis, after.Time().UnixMilli()) }()
-	if r.failure = cmp.Or(r.failure, r.checkHash()); r.failure != nil || !r.cursor.isAfter(r.after.Cursor) {
+	if r.failure = cmp.Or(r.failure, r.checkHash()); r.failure != nil || r.isContinuation || !r.cursor.isAfter(r.after.Cursor) {
 		return
 	}
 	// The items of the gap are in files and notes that the next summary fetches.

@@ -44,8 +44,9 @@ type Source interface {
 // shardFetcher downloads the entries, recent notes and snapshots of one shard, and knows how current they are.
 type shardFetcher struct {
 	*shardDirectory
-	entries *entryStore
-	notes   *noteStore
+	entries  *entryStore
+	notes    *noteStore
+	restored restoredState
 	// mutex admits one fetch at a time, and guards notesEnd and the writes to noteStore.recentNotes.
 	mutex sync.Mutex
 	// notesEnd is the position up to which this process has fetched recent notes, or nil.
@@ -202,7 +203,8 @@ func (w *Writer) startTimeline(ctx context.Context, source Source, shard *shardA
 	return &file.Position, w.addTimeline(shard, file)
 }
 
-// downloadSnapshot stores the leader's snapshot in a new timeline, which is not part of the archive before addTimeline.
+// downloadSnapshot stores the state of the last restore, or else the leader's snapshot,
+// in a new timeline, which is not part of the archive before addTimeline.
 func (s *shardFetcher) downloadSnapshot(ctx context.Context, source Source) (file snapshotFile, err error) {
 	last, _ := s.entries.findReadableEnd()
 	next, err := s.entries.openTimeline(last.number + 1)
@@ -213,11 +215,11 @@ func (s *shardFetcher) downloadSnapshot(ctx context.Context, source Source) (fil
 	if err != nil {
 		return file, err
 	}
+	if file, isCopied, err := s.copyRestoredState(ctx, source, next); isCopied || err != nil {
+		return file, err
+	}
 	err = source.ReadSnapshot(ctx, s.id, func(position ledger.Position, input io.Reader) (err error) {
-		file, err = storeSnapshot(next, position, func(output io.Writer) error {
-			_, err := io.Copy(output, input)
-			return err
-		})
+		file, err = copySnapshot(next, position, input)
 		return err
 	})
 	if err != nil {
@@ -235,6 +237,9 @@ func (w *Writer) addTimeline(shard *shardArchive, file snapshotFile) error {
 	_, end := shard.entries.findReadableEnd()
 	err := shard.entries.addSnapshot(file)
 	if err == nil {
+		err = shard.restored.remove()
+	}
+	if err == nil && file.timeline.base == nil {
 		w.Logger.Warn("archive has a gap in its entries, and continues from a snapshot; statements come from the brokers' history",
 			"shard", shard.id, "after_entry", end.EntryCount, "until_entry", file.Position.EntryCount, "generation", file.Position.Generation)
 	}

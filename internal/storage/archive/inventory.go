@@ -26,6 +26,7 @@ type timelineRecord struct {
 	End             ledger.Position  `json:"end"`
 	Snapshots       []snapshotRecord `json:"snapshots"`
 	FollowsRollback bool             `json:"follows_rollback,omitempty"`
+	Base            *ledger.Position `json:"base,omitempty"`
 }
 
 type snapshotRecord struct {
@@ -44,7 +45,7 @@ func (s *entryStore) editInventory(edit func()) error {
 	edit()
 	content := inventory{Owner: s.getOwner(), RetainedFrom: s.retainedFrom}
 	for _, t := range s.timelines {
-		record := timelineRecord{Number: t.number, End: t.end, FollowsRollback: t.followsRollback}
+		record := timelineRecord{Number: t.number, End: t.end, FollowsRollback: t.followsRollback, Base: t.base}
 		for _, file := range s.snapshots {
 			if file.timeline == t {
 				record.Snapshots = append(record.Snapshots, file.snapshotRecord)
@@ -79,7 +80,7 @@ func (s *entryStore) loadInventory(indexed Cursor) error {
 		if path := t.log.FindContradiction(record.End); path != "" {
 			return s.describeForeignFile(path, "another shard, cluster or restore")
 		}
-		t.end, t.followsRollback = record.End, record.FollowsRollback
+		t.end, t.followsRollback, t.base = record.End, record.FollowsRollback, record.Base
 		t.extend(t.log.End())
 		s.timelines = append(s.timelines, t)
 		for _, snapshot := range record.Snapshots {

@@ -32,6 +32,8 @@ type replayer struct {
 	forkTimeline uint64
 	// until, unless it is zero, ends the replay before the first later entry, and at the first gap.
 	until time.Time
+	// isContinuation is true during onGap if the snapshot is a restore of the state before it, so that no event is missing.
+	isContinuation bool
 	// pending holds verified records that are not applied yet.
 	pending []byte
 	// replayedSize counts the bytes of applied entries.
@@ -219,6 +221,7 @@ func (r *replayer) crossGap(file snapshotFile) bool {
 		return false
 	}
 	if r.onGap != nil {
+		r.isContinuation = file.continuesFrom(before.Position())
 		after := r.state.Snapshot()
 		defer after.Release()
 		r.onGap(before, after)

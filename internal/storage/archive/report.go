@@ -37,6 +37,11 @@ func (a *Archive) ListReports() (reports []ShardReport) {
 		report.Cursor, _ = s.entries.findEnd()
 		s.entries.mutex.Lock()
 		report.EntryGapCount = int(report.Cursor.Timeline - s.entries.retainedFrom.Timeline)
+		for _, t := range s.entries.timelines {
+			if t.base != nil && t.number > s.entries.retainedFrom.Timeline && t.number <= report.Cursor.Timeline {
+				report.EntryGapCount--
+			}
+		}
 		s.entries.mutex.Unlock()
 		s.findings.mutex.Lock()
 		report.HistoryGaps = append([]history.Gap{}, s.findings.historyGaps...)

@@ -92,7 +92,9 @@ func (w *Writer) Restore(ctx context.Context, options RestoreOptions) (*Restored
 		return nil, err
 	}
 	newestGeneration := w.manifest.RestoredGeneration
+	var bases []*restoreBase
 	for _, r := range replayers {
+		bases = append(bases, r.observeBase())
 		_, generation := r.archive.entries.findEnd()
 		newestGeneration = max(newestGeneration, generation)
 	}
@@ -134,6 +136,9 @@ func (w *Writer) Restore(ctx context.Context, options RestoreOptions) (*Restored
 			return nil, fmt.Errorf("%s. Use another copy of the archive, or repeat with --accept-data-loss", failure)
 		}
 		restored.Damage = append(restored.Damage, failure)
+	}
+	if err := forEachShard(replayers, func(r *replayer) error { return r.storeRestoredState(bases[r.archive.id]) }); err != nil {
+		return nil, err
 	}
 	return restored, w.editManifest(func(content *manifest) { content.RestoredGeneration = restored.Generation })
 }

@@ -100,7 +100,7 @@ func TestBackupUnderLoadRestoresConsistently(t *testing.T) {
 		c.runSteps(100)
 		c.backUp(directory)
 		c.expectStatements(directory)
-		c.expectAudit(directory, testShardCount*int(2-seed%2))
+		c.expectAudit(directory, testShardCount*int(1-seed%2))
 	}
 }
 
@@ -237,7 +237,7 @@ func TestRestoreKeepsEveryArchivedEntry(t *testing.T) {
 		c.expectExactConservation()
 		c.backUp(directory)
 		c.expectStatements(directory)
-		c.expectAudit(directory, testShardCount)
+		c.expectAudit(directory, 0)
 	}
 	if lowestWriteOff == 0 || highestWriteOff == 0 {
 		t.Errorf("the write-offs range from %d to %d, expected both signs", lowestWriteOff, highestWriteOff)

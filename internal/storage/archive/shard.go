@@ -21,10 +21,11 @@ type shardDirectory struct {
 // shardArchive is the part of an archive for one shard. Each kind of file has its own store.
 type shardArchive struct {
 	*shardDirectory
-	entries *entryStore
-	history *historyStore
-	notes   *noteStore
-	spills  *spillStore
+	entries  *entryStore
+	history  *historyStore
+	notes    *noteStore
+	spills   *spillStore
+	restored restoredState
 
 	// The remaining fields are used only by a Writer.
 	fetcher *shardFetcher
@@ -44,7 +45,8 @@ func newShardArchive(archiveDirectory string, id uint16, content *manifest) *sha
 		recentNotes: newStore(recentNotesName), discardedNotes: newStore("discarded-notes"),
 	}
 	s.spills = &spillStore{shard: id, Store: references.Store{Directory: filepath.Join(directory, "references")}}
-	s.fetcher = &shardFetcher{shardDirectory: shard, entries: s.entries, notes: s.notes}
+	s.restored = restoredState{filepath.Join(directory, restoredDirectoryName)}
+	s.fetcher = &shardFetcher{shardDirectory: shard, entries: s.entries, notes: s.notes, restored: s.restored}
 	return s
 }
 
