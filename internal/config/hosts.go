@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -74,4 +75,16 @@ func (c *Cluster) SetBrokerZone(id uint16, zone string) error {
 		}
 	}
 	return c.Save()
+}
+
+// FindInstalledBroker returns the ID of the only listed broker whose key is in the directory, as after `chunkpay join`, or 0.
+func (c *Cluster) FindInstalledBroker() uint16 {
+	installed := slices.DeleteFunc(slices.Clone(c.Brokers), func(node Node) bool {
+		_, err := os.Stat(c.KeyFiles().ResolvePath(Identity{RoleBroker, node.ID}.String() + ".key"))
+		return err != nil
+	})
+	if len(installed) != 1 {
+		return 0
+	}
+	return installed[0].ID
 }

@@ -59,6 +59,7 @@ func TestChart(t *testing.T) {
 	}{
 		{"an upgrade never stops a second broker", checkBrokerUpgrade},
 		{"pods outlast the caches of their addresses", checkDelays},
+		{"brokers get the zones of their nodes", checkZones},
 		{"a restored disk bypasses the Secret", checkRestore},
 	} {
 		t.Run(step.name, func(t *testing.T) { step.run(controlPlane{t, directory}) })
@@ -126,4 +127,27 @@ func checkRestore(c controlPlane) {
 	if !bytes.Equal(testutil.Must(os.ReadFile(filepath.Join(c.directory, "volume", snapshotPath))), snapshot) {
 		c.Error("the installed snapshot differs from the restored one")
 	}
+}
+
+// checkZones binds the pods to nodes, as a scheduler would. A script stands in for chunkpay, since no broker runs.
+func checkZones(c controlPlane) {
+	const spreadPath = ".spec.template.spec.topologySpreadConstraints[0].topologyKey"
+	for _, object := range []string{"statefulset/pay-broker", "deployment/pay-gateway"} {
+		testutil.RequireEqual(c, "spread of "+object, c.readField(object, spreadPath), "topology.kubernetes.io/zone")
+	}
+	var status strings.Builder
+	for index, zone := range []string{"a", "b", "c", "a"} {
+		for _, object := range []string{
+			`{"apiVersion": "v1", "kind": "Node", "metadata": {"name": "node%[1]d", "labels": {"topology.kubernetes.io/zone": %[2]q}}}`,
+			`{"apiVersion": "v1", "kind": "Binding", "metadata": {"name": "pay-broker-%[1]d"}, "target": {"name": "node%[1]d"}}`,
+		} {
+			create := c.buildCommand("kubectl", "create", "--filename", "-")
+			create.Stdin, create.Stderr = strings.NewReader(fmt.Sprintf(object, index+1, zone)), c.Output()
+			testutil.RequireNoError(c, create.Run())
+		}
+		fmt.Fprintf(&status, "broker-%d  pay-broker-%d.pay-broker.default.svc:7100  up\n", 2*index+1, index+1)
+	}
+	const script = `chunkpay() { if [[ $1 == status ]]; then echo "$STATUS"; else echo "$*"; fi; }; export -f chunkpay; "$0" pay`
+	output := c.runCommand("env", "STATUS="+status.String(), "bash", "-c", script, filepath.Join(repositoryDirectory, "deploy/helm/set-zones.sh"))
+	testutil.RequireEqual(c, "commands", output, "broker set-zone 1 a\nbroker set-zone 3 b\nbroker set-zone 5 c\nbroker set-zone 7 a\n")
 }

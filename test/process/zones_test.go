@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -13,6 +15,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/broker"
 	"github.com/novellastream/chunkpay/internal/cluster"
+	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/gateway/trackerclient"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
@@ -165,5 +168,42 @@ func TestBrokerThatIsShortOfCPUHandsOverItsShardsAndTitles(t *testing.T) {
 	endShortage()
 	throttle.Wait()
 	h.requireOutput("status", true, warning)
+	h.requireBalancedAudit()
+}
+
+// These are the chart's commands, on a volume that has the files of the removed broker.
+func TestPodOfARemovedBrokerRunsANewOneAtTheSameAddress(t *testing.T) {
+	t.Parallel()
+	h := startInZones(t, time.Minute, "a", "b", "c", "a")
+	pod, volume, bundlePath := h.Config.Brokers[3], t.TempDir(), filepath.Join(t.TempDir(), "broker-4")
+	installBundle := func(name string) {
+		h.requireOutput("bundle "+name+" --output "+bundlePath, true, "")
+		testutil.Must(h.runCommandIn(volume, "join "+bundlePath))
+	}
+	h.requireOutput("broker drain 4", true, "is drained")
+	testutil.RequireNoError(t, h.Kill(cluster.Broker(4)))
+	installBundle("broker-4")
+	h.requireOutput("broker remove 4", true, "is removed")
+
+	h.requireOutput(fmt.Sprintf("broker add 5 --address %s --admin-address %s --zone a", pod.Address, pod.AdminAddress), true, "")
+	installBundle("broker-5")
+	ctx, stop := context.WithCancel(h.ctx)
+	var process sync.WaitGroup
+	defer process.Wait()
+	defer stop()
+	process.Go(func() {
+		output, err := exec.CommandContext(ctx, clustertest.BuildExecutable(t), "broker", "--dir", volume).CombinedOutput()
+		if ctx.Err() == nil {
+			t.Errorf("the broker ended with %v:\n%s", err, output)
+		}
+	})
+	h.requireOutput("broker drain 1", true, "is drained")
+	h.requireOutput("settings --leader-zones a", true, "")
+	h.waitUntil("broker 5 leads every shard", func() bool {
+		status, err := h.admin.GetBestStatus(h.ctx)
+		return err == nil && testutil.Must(status.FindBroker(5)).LeaderCount == len(status.Shards)
+	})
+	payer, payee := h.connectPair()
+	h.openChain(payer, payee, 1)
 	h.requireBalancedAudit()
 }

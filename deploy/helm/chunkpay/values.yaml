@@ -6,7 +6,8 @@ image:
   tag: ""
 
 broker:
-  # Pod N runs broker N, from the key broker-N of the Secret.
+  # Pod N runs the broker whose bundle is the key broker-N of the Secret.
+  # docs/zones.md recommends 6 pods, two in each of three zones.
   count: 4
   secret: chunkpay-brokers
   # If true, each new pod waits for its bundle on standard input, since a Secret holds at most 1 MiB.

@@ -76,7 +76,7 @@ func (r *Report) checkLeaderZones() {
 // describePlacement returns the zone and the replication delay of a broker, as further parts of its state.
 func describePlacement(broker admin.BrokerStatus, own *probe) (text string) {
 	if hasDeclaredZone(broker) {
-		text += " in zone " + broker.Zone
+		text += ", is in zone " + broker.Zone
 	}
 	if delay := readReplicationDelay(own); delay >= minShownDelaySeconds && broker.LeaderCount > 0 {
 		text += fmt.Sprintf(", replication delay %.0f ms", 1000*delay)

@@ -26,7 +26,7 @@ spec:
   updateStrategy: {type: OnDelete}
   # The cluster's DNS may serve a pod's previous address for 30 s.
   minReadySeconds: 45
-  # Each pod's index is then its broker's ID.
+  # Each pod's index is then the ID of its first broker.
   ordinals: {start: 1}
   selector:
     matchLabels: {{- $labels | nindent 6 }}
@@ -41,6 +41,14 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {{- $labels | nindent 18 }}
+      # A strict rule would strand pods on nodes without zones, and pods whose volumes are already uneven.
+      # deploy/helm/set-zones.sh tells the brokers where they run, and `chunkpay status` then checks the result.
+      topologySpreadConstraints:
+        - maxSkew: 1
+          topologyKey: topology.kubernetes.io/zone
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {{- $labels | nindent 14 }}
       initContainers:
         - name: join
           {{- include "chunkpay.container" . | nindent 10 }}
@@ -49,10 +57,10 @@ spec:
           stdin: true
           stdinOnce: true
           {{- else }}
-          args: [join, "/bundles/broker-$(CHUNKPAY_ID)"]
+          args: [join, "/bundles/broker-$(POD_INDEX)"]
           {{- end }}
-          env: &environment
-            - name: CHUNKPAY_ID
+          env:
+            - name: POD_INDEX
               valueFrom:
                 fieldRef: {fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']"}
           volumeMounts:
@@ -61,8 +69,8 @@ spec:
       containers:
         - name: broker
           {{- include "chunkpay.container" . | nindent 10 }}
+          # The bundle decides the ID, because a pod that returns after a removal needs a new one.
           args: [broker]
-          env: *environment
           ports:
             - {name: services, containerPort: 7100}
             - {name: admin, containerPort: 7101}
