@@ -7,3 +7,6 @@ the write, they would lose it. B sees a valid disk in both cases, and C has the 
 Since a rolled-back disk must lose no acknowledged write, B has to wait. A fourth broker ends the exposure after a minute, and `status` and an alert warn of it.
 
 **Test.** `TestRebootedReplicaVotesWithOneOtherWhileTheThirdIsDown` is expected to fail.
+
+**Since 0.6.0** the manual recommends two brokers in each of three zones, which [survives](../decisions/zones.md) the loss of a zone and a later reboot. The rule is unchanged, so the bug
+remains for three brokers, and for the minute before the rebuild.

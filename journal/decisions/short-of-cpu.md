@@ -1,0 +1,1 @@
+# A broker that is short of CPU
