@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -131,9 +133,9 @@ func parsePrefix(text string) (netip.Prefix, error) {
 	return prefix, nil
 }
 
-// normalizeName makes names equal that differ only in case and spacing.
+// normalizeName makes names equal that differ only in case, spacing and the composition of accents.
 func normalizeName(text string) string {
-	return strings.ToUpper(strings.Join(strings.Fields(text), " "))
+	return strings.ToUpper(strings.Join(strings.Fields(norm.NFC.String(text)), " "))
 }
 
 // asNumberPattern also matches the ".0" that a spreadsheet may append to a number.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"unicode"
 	"unicode/utf8"
 
 	"github.com/novellastream/chunkpay/internal/base/spreadsheet"
@@ -124,6 +125,8 @@ func (l layout) selectCells(fields []string) (cells row, err error) {
 			return cells, fmt.Errorf("the %s %q is not UTF-8; save the file as CSV UTF-8", columnNames[column], field)
 		case hasLineBreak:
 			return cells, fmt.Errorf("the %s continues on the next line; remove the stray quote", columnNames[column])
+		case strings.ContainsFunc(field, func(character rune) bool { return character != '\t' && unicode.IsControl(character) }):
+			return cells, fmt.Errorf("the %s %q has a control character", columnNames[column], field)
 		default:
 			cells[column] = field
 		}
