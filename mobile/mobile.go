@@ -140,6 +140,7 @@ func Start(config *Config, login Login) (*Session, error) {
 	s.clientConfig.Login, s.clientConfig.UseCash, s.clientConfig.Logger = adaptLogin(login), config.UseCash, slog.Default()
 	directory, _ := watch.CreateAccountDirectory(config.StateDirectory, config.Account) // Without the directory, the wallet reports its own failure.
 	s.walletPath = filepath.Join(directory, "mobile.wallet")
+	watch.StoreUploadCount(&s.uplink, config.StateDirectory, slog.Default())
 	transportConfig := webrtc.Config{RelayOnly: config.RelayOnly, ServiceAddresses: []string{s.clientConfig.Address}}
 	if gateway, err := url.Parse(config.GatewayURL); err == nil && httpserver.IsLoopback(gateway.Host) {
 		transportConfig.Scope = webrtc.ScopeAll

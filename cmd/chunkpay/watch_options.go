@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/url"
 	"os"
@@ -29,12 +30,15 @@ import (
 // maxUploadMbit exceeds any link, and keeps the rate in bit/s far from an overflow of int64.
 const maxUploadMbit = 1_000_000
 
+// maxMonthlyUploadGB does the same for the monthly limit in bytes.
+const maxMonthlyUploadGB = 1_000_000_000
+
 type watchFlags struct {
 	account, loginToken, loginTokenPath, listen string
 	gatewayURL, authorityPath, publisherKeys    string
 	titleURL, entitlement, entitlementCarrier   string
 	stitching                                   watch.Stitching
-	uploadMbit                                  float64
+	uploadMbit, monthlyUploadGB                 float64
 	cacheMiB                                    uint32
 	useCash, originOnly, linger                 bool
 	iceServer                                   webrtc.ICEServer
@@ -69,6 +73,7 @@ func (f *watchFlags) addPeerFlags(command *cobra.Command) {
 	set.StringVar(&f.authorityPath, "ca-file", "", "PEM `file` of the certificate authority of --gateway-url (default: the system's)")
 	set.StringVar(&f.publisherKeys, "publisher-key", "", "the key that publish --json prints (default: the cluster's)")
 	set.Float64Var(&f.uploadMbit, "upload-mbit", 20, "upload cap in Mbit/s, below which the rate follows the link; 0 switches uploading off")
+	set.Float64Var(&f.monthlyUploadGB, "monthly-upload-gb", 0, "most GB that all commands with this --dir upload in a calendar month; 0 is no limit")
 	set.Uint32Var(&f.cacheMiB, "cache-mib", 1024, "cache size in MiB")
 	set.StringSliceVar(&f.iceServer.URLs, "ice-server", nil, "STUN or TURN server, such as stun:stun.example.com:3478 (repeatable; default: those that the gateways name)")
 	set.StringVar(&f.iceServer.Username, "turn-username", "", "user name for TURN servers")
@@ -86,11 +91,15 @@ func (f *watchFlags) buildOptions(command *cobra.Command, name string) (options 
 	if isInRange := f.uploadMbit >= 0 && f.uploadMbit <= maxUploadMbit; !isInRange {
 		return options, fmt.Errorf("--upload-mbit is %v, expected a number from 0 to %d", f.uploadMbit, maxUploadMbit)
 	}
+	if isInRange := f.monthlyUploadGB >= 0 && f.monthlyUploadGB <= maxMonthlyUploadGB; !isInRange {
+		return options, fmt.Errorf("--monthly-upload-gb is %v, expected a number from 0 to %d", f.monthlyUploadGB, maxMonthlyUploadGB)
+	}
 	accountDirectory, _ := watch.CreateAccountDirectory(getDirectory(command), f.account) // Without the directory, the wallet and the cache report their own failures.
 	options = watch.Options{
 		Name: name, TitleURL: f.titleURL, EntitlementCarrier: watch.Carrier(f.entitlementCarrier),
 		CacheDirectory: filepath.Join(accountDirectory, "cache", name),
-		Peer: peer.Config{Logger: slog.Default(), Settings: peer.Settings{
+		Peer: peer.Config{Uplink: new(peer.Uplink), Logger: slog.Default(), Settings: peer.Settings{
+			MonthlyUploadLimit:  int64(math.Ceil(f.monthlyUploadGB * 1e9)),
 			UploadBitsPerSecond: int64(f.uploadMbit * 1e6), CacheSize: max(1, int64(f.cacheMiB)<<20), OriginOnly: f.originOnly,
 		}},
 	}
@@ -119,6 +128,7 @@ func (f *watchFlags) buildOptions(command *cobra.Command, name string) (options 
 		return options, err
 	}
 	f.accountDirectory = accountDirectory
+	watch.StoreUploadCount(options.Peer.Uplink, getDirectory(command), slog.Default())
 	options.Peer.Client.UseCash, options.Peer.Client.Logger = f.useCash, slog.Default()
 	if f.loginTokenPath != "" {
 		options.Peer.Client.Login = f.readLoginToken

@@ -24,7 +24,7 @@ const counterLockTimeout, counterLockRetryDelay = time.Second, 10 * time.Millise
 // StoreUploadCount keeps the monthly count of uplink in a file that all accounts and processes under parent share,
 // since they use the same link.
 func StoreUploadCount(uplink *peer.Uplink, parent string, logger *slog.Logger) {
-	path := filepath.Join(parent, uploadCountName)
+	path := filepath.Join(parent, "viewers", uploadCountName)
 	var warning sync.Once
 	uplink.Counter.SetStore(func(change func(string) string) error {
 		err := updateFile(path, change)

@@ -14,8 +14,9 @@ import (
 
 func TestUploadCountIsLoadedFromItsFile(t *testing.T) {
 	directory, uplink := t.TempDir(), new(peer.Uplink)
+	testutil.Must(CreateAccountDirectory(directory, "alice"))
 	writeRecord := func(string) string { return time.Now().Format("2006-01") + " 1234\r\n" }
-	testutil.RequireNoError(t, updateFile(filepath.Join(directory, uploadCountName), writeRecord))
+	testutil.RequireNoError(t, updateFile(filepath.Join(directory, "viewers", uploadCountName), writeRecord))
 	StoreUploadCount(uplink, directory, slog.Default())
 	testutil.RequireEqual(t, "size", uplink.Counter.Size(), 1234)
 }

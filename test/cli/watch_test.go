@@ -26,6 +26,7 @@ func TestInvalidUploadRateIsNamedWithItsValue(t *testing.T) {
 	for _, command := range []string{"watch sample", "seed"} {
 		for _, value := range []string{"NaN", "+Inf", "-Inf", "-1", "1e+13"} {
 			s.expectFailure(command+" --account alice --upload-mbit "+value, "--upload-mbit is "+value+",")
+			s.expectFailure(command+" --account alice --monthly-upload-gb "+value, "--monthly-upload-gb is "+value+",")
 		}
 	}
 }

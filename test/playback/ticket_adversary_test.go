@@ -2,10 +2,12 @@ package playback
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config/auth"
 	"github.com/novellastream/chunkpay/internal/viewer/pairing"
@@ -32,9 +34,32 @@ func (d *rawDownloader) connectStandby(uploader *viewer) *rawLink {
 	if link.conn, reason = d.connect(ctx, link.candidate, peerwire.Offer{Ticket: d.ticket.Load().Ticket, Standby: true}); link.conn == nil {
 		d.t.Fatalf("the offer was refused with %q, expected an answer", reason)
 	}
+	link.conn = &serialConn{Conn: link.conn}
+	go link.sendHeartbeats(ctx)
 	link.reader = peerwire.NewReader(link.conn)
 	link.remote = readMessage[*peerwire.Status](link).Ticket
 	return link
+}
+
+// serialConn allows concurrent writes.
+type serialConn struct {
+	peer.Conn
+	mutex sync.Mutex
+}
+
+func (c *serialConn) Write(data []byte) (int, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.Conn.Write(data)
+}
+
+// sendHeartbeats keeps the uploader from ending the pair as silent, until ctx or the connection ends.
+func (l *rawLink) sendHeartbeats(ctx context.Context) {
+	for sleep.For(ctx, time.Second) == nil {
+		if _, err := l.conn.Write(protocol.AppendMessage(nil, 0, &peerwire.Heartbeat{})); err != nil {
+			return
+		}
+	}
 }
 
 func (l *rawLink) send(message protocol.Message) {
