@@ -26,6 +26,7 @@ var everyMessage = []protocol.Message{
 	new(peerwire.Interest), new(peerwire.Request), new(peerwire.Commitment), new(peerwire.Token), new(peerwire.Settled), new(peerwire.Have),
 	new(peerwire.Piece), new(peerwire.NotHeld), new(peerwire.Busy), new(peerwire.Handle), new(peerwire.Goodbye), new(peerwire.Status),
 	new(peerwire.FindNeighbours), new(peerwire.Neighbours), new(peerwire.SealedOffer), new(peerwire.SealedAnswer),
+	new(peerwire.PathLimited), new(peerwire.SubflowOffer), new(peerwire.SubflowAnswer),
 	new(peerwire.Probe), new(peerwire.Echo), new(peerwire.Heartbeat),
 	new(peerwire.ReleaseSlot), new(peerwire.Keep), new(peerwire.TitleShares), new(peerwire.Resume), new(peerwire.ResumeAnswer),
 }

@@ -70,6 +70,7 @@ type pair struct {
 	// outbox holds the encoded messages that the writer has not taken.
 	outbox []byte
 	probes probeState
+	subflowState
 	neighbour
 }
 

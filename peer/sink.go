@@ -188,6 +188,8 @@ func (s *sink) handleMessage(message protocol.Message) (err error) {
 			s.stopLocked(now)
 		}
 		err = s.enqueueRequestLocked(message, now)
+	case *peerwire.SubflowOffer:
+		s.answerSubflowLocked(message)
 	case *peerwire.Probe:
 		s.answerProbeLocked(message, now)
 	case *peerwire.Echo:
@@ -218,6 +220,7 @@ func (s *sink) recordTokensLocked(count int, now time.Time) {
 		s.tokenCount, s.refusedSince = s.tokenCount+int64(count), time.Time{}
 		s.paidAt, s.owedSince, s.tradedCount = now, now, s.tradedCount+1
 		s.pacer.recordTokens(s.tokenCount, s.probes.minRoundTrip, s.peer.uploader.getUploadRateLocked(), now)
+		s.proposeSubflowLocked(now)
 	}
 }
 

@@ -102,6 +102,10 @@ func (s *source) handleMessage(message protocol.Message, current *assembly) erro
 		s.handleSealedOfferLocked(message, now)
 	case *peerwire.SealedAnswer:
 		s.routeAnswerLocked(message)
+	case *peerwire.PathLimited:
+		s.offerSubflowLocked(now)
+	case *peerwire.SubflowAnswer:
+		s.recordSubflowAnswerLocked(message)
 	case *peerwire.Probe:
 		s.answerProbeLocked(message, now)
 		return nil
@@ -185,6 +189,10 @@ func (s *source) receivePiece(conn Conn, piece *peerwire.Piece, current *assembl
 	if piece.Index != s.encodeIndex(chunk.ID) || piece.Offset != uint32(current.receivedSize) || piece.Size == 0 || piece.Size > uint32(len(remaining)) {
 		return fmt.Errorf("%w: piece %+v, expected 1 to %d bytes at offset %d of chunk %d",
 			peerwire.ErrViolation, *piece, len(remaining), current.receivedSize, chunk.ID.Index)
+	}
+	conn, err := s.findPieceConn(conn, piece)
+	if err != nil {
+		return err
 	}
 	size, err := io.ReadFull(conn, remaining[:piece.Size])
 	s.recordPiece(size)

@@ -10,7 +10,6 @@ import (
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/viewer/peerwire"
 	"github.com/novellastream/chunkpay/payword"
-	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -301,9 +300,8 @@ func (s *sink) sendChunk(conn Conn, current *transfer, timer *time.Timer) error 
 			return err
 		}
 		current.hasBegun = true
-		// The header overwrites bytes that have been sent, so the piece needs no copy.
-		header := protocol.AppendMessage(buffer[offset:offset], 0, &peerwire.Piece{Index: current.index, Offset: uint32(offset), Size: uint32(size)})
-		if _, err := conn.Write(header[:len(header)+size]); err != nil {
+		piece := peerwire.Piece{Index: current.index, Offset: uint32(offset), Size: uint32(size)}
+		if err := s.writePiece(conn, piece, buffer); err != nil {
 			return err
 		}
 		offset += size

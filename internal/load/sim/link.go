@@ -81,6 +81,9 @@ type countingTransport struct {
 
 func (t countingTransport) Offer(ctx context.Context) ([]byte, func([]byte) (peer.Conn, error), error) {
 	offer, connect, err := t.ReachabilityReporter.Offer(ctx)
+	if peer.IsSubflowAttempt(ctx) {
+		return offer, connect, err
+	}
 	return offer, func(answer []byte) (peer.Conn, error) {
 		answeredAt := time.Now()
 		t.recorder.AddCountAt(answeredAt, measure.OffersAnswered, 1)

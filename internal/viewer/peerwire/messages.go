@@ -22,7 +22,7 @@ const (
 	// MaxOutstandingRequests is the limit on a pair's unanswered requests.
 	MaxOutstandingRequests = 8
 	// PieceHeaderSize is the encoded size of a Piece message.
-	PieceHeaderSize = protocol.HeaderSize + 12
+	PieceHeaderSize = protocol.HeaderSize + 13
 )
 
 // Message types. The downloader sends the first five, the uploader the next
@@ -115,7 +115,11 @@ func (m *Request) Transcode(c *codec.Codec) {
 
 // Piece is followed by Size bytes of a chunk. The pieces of a chunk are in
 // order, and those of two chunks never interleave.
-type Piece struct{ Index, Offset, Size uint32 }
+type Piece struct {
+	Index, Offset, Size uint32
+	// Subflow, unless it is 0, is the number of the subflow that carries the bytes.
+	Subflow uint8
+}
 
 // Type implements protocol.Message.
 func (*Piece) Type() protocol.Type { return TypePiece }
@@ -125,6 +129,7 @@ func (m *Piece) Transcode(c *codec.Codec) {
 	c.Uint32(&m.Index)
 	c.Uint32(&m.Offset)
 	c.Uint32(&m.Size)
+	c.Uint8(&m.Subflow)
 }
 
 // NotHeld refuses a request for a chunk that is not in the uploader's cache.

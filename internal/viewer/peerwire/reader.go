@@ -79,5 +79,8 @@ var messageConstructors = [...]func() protocol.Message{
 	TypeResumeAnswer:   func() protocol.Message { return new(ResumeAnswer) },
 	TypeHeartbeat:      func() protocol.Message { return new(Heartbeat) },
 	TypeReleaseSlot:    func() protocol.Message { return new(ReleaseSlot) },
+	TypePathLimited:    func() protocol.Message { return new(PathLimited) },
+	TypeSubflowOffer:   func() protocol.Message { return new(SubflowOffer) },
+	TypeSubflowAnswer:  func() protocol.Message { return new(SubflowAnswer) },
 	TypeEcho:           func() protocol.Message { return new(Echo) },
 }
