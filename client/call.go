@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/viewer/timing"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -36,7 +37,7 @@ func (n *connection) call(ctx context.Context, message, reply Message, once bool
 	if size := len(pending.encoded); size > protocol.MaxFrameSize {
 		return Timing{}, protocol.Errorf(protocol.CodeTooLarge, "request has %d bytes, maximum %d", size, protocol.MaxFrameSize)
 	}
-	pending.once = once
+	pending.once, pending.hasCaller = once, true
 	if err := n.waitUrgently(ctx, func() bool { return done }); err != nil {
 		return pending.Timing, fmt.Errorf("%w: %w", protocol.NewError(CodeUnknown), err)
 	}
@@ -49,7 +50,6 @@ func (n *connection) call(ctx context.Context, message, reply Message, once bool
 // handleReply completes pending or arranges its next attempt, and returns the
 // gateway's refusal, if the reply is one.
 func (n *connection) handleReply(pending *request, message protocol.RawMessage, now time.Time) *Error {
-	n.recordReplyTime(now.Sub(pending.attemptAt), now)
 	refusal := message.Decode(pending.reply)
 	if refusal != nil && message.Type() != protocol.TypeError {
 		n.env.requests.completeRequest(pending, now, protocol.Errorf(CodeUnknown, "the reply cannot be decoded: %s", refusal.Message))
@@ -58,16 +58,26 @@ func (n *connection) handleReply(pending *request, message protocol.RawMessage, 
 	if refusal != nil && refusal.Reason == protocol.CodeLoginExpired && n.link.loggedIn {
 		n.refreshLogin()
 	}
+	if refusal == nil && pending.isRepeated() {
+		n.env.applyEvent(timing.RetriesRestarted{}, now)
+	}
 	if refusal == nil || !refusal.Reason.Retryable() && n.link.loggedIn || pending.once {
 		n.env.requests.completeRequest(pending, now, refusal)
 		return refusal
 	}
-	if refusal.Reason == protocol.CodeOverloaded {
-		n.env.pairing.pause(refusal.RetryAfter(), now)
-	}
-	n.env.recordRefusal(refusal.Reason, pending.attemptAt, now)
-	pending.id, pending.isRefused = 0, true
-	ceiling := requestBackoff.findOutageCeiling(pending.AttemptCount, now.Sub(findLatest(pending.SentAt, n.link.openedAt)), ExchangeInterval)
-	pending.attemptAt = now.Add(drawJitteredDelay(ceiling, refusal.RetryAfter()))
+	n.planRetry(pending, refusal, now)
 	return refusal
+}
+
+// planRetry gives a blocked call a back-off of its own, so that the refusals of other requests cannot delay a purchase.
+func (n *connection) planRetry(pending *request, refusal *Error, now time.Time) {
+	n.env.recordRefusal(refusal, pending.attemptAt, now)
+	pending.id = 0
+	if !pending.hasCaller {
+		pending.attemptAt, pending.isRefused = now.Add(refusal.RetryAfter()), true
+		return
+	}
+	duration := now.Sub(findLatest(pending.SentAt, n.link.openedAt))
+	ceiling := timing.RequestBackoff.FindOutageCeiling(pending.AttemptCount, duration, timing.Period)
+	pending.attemptAt = now.Add(drawRetryDelay(ceiling, refusal.RetryAfter()))
 }

@@ -42,12 +42,11 @@ type environment struct {
 	// welcome.Account is known from the wallet or from the first login.
 	welcome  Welcome
 	requests requestQueue
-	pairing  pairingGate
+	// hasCommitment is set by the first commitment.
+	hasCommitment bool
 	// times says when to send and to dial, given the result of findUrgency.
 	times       timing.Schedule
 	findUrgency func() timing.Urgency
-	// backlogNotBefore delays the frames that the application does not wait for, after congestion.
-	backlogNotBefore time.Time
 	// balance is that of the most recent reply, if hasBalance is set.
 	balance    Balance
 	hasBalance bool
@@ -154,11 +153,9 @@ func (c *Client) Close(ctx context.Context) error {
 	c.mutex.Lock()
 	now := time.Now()
 	c.suspended = false
-	if c.closePairs(now, false); !c.connection.isLoggedIn() && !c.redeemer.isEmpty() {
-		// A back-off of minutes would outlast ctx. The next process would dial for these tokens anyway.
-		c.connection.restartDials(now)
-	} else if !c.redeemer.isEmpty() && !c.connection.link.hasQueueDelay() {
-		c.connection.restartReplacements(now)
+	c.closePairs(now, false)
+	if !c.redeemer.isEmpty() {
+		c.applyEvent(timing.Closing{IsConnected: c.connection.isLoggedIn()}, now)
 	}
 	c.schedule(now)
 	err := c.connection.waitUntil(ctx, c.isDrained)

@@ -10,9 +10,6 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// stableConnectionAge is the age at which a connection resets the back-off.
-const stableConnectionAge = 10 * time.Second
-
 var errDisconnectCalled = errors.New("client: Disconnect was called")
 
 // Dialer opens the WebSocket of the gateway at a host:port address. The Conn may put off
@@ -41,16 +38,10 @@ type link struct {
 	receivedAt, sentAt time.Time
 	// earlyInput holds the messages that were read before the link was installed.
 	earlyInput []byte
-	// minReplyTime is the shortest time from a request to its reply, and starts as replyTimeout.
-	minReplyTime time.Duration
 	// helloID is the request ID of the last Hello.
 	helloID                     uint32
 	helloDue, pongDue, loggedIn bool
 	refreshingLogin             bool
-	// needsProbe is set from the start of a backlog's pause until the request that may end it.
-	needsProbe bool
-	// probeAt is when that request leaves if no backlog is due earlier. It is zero before the first late reply.
-	probeAt time.Time
 	// writing is set while a frame is being written with mutex released.
 	writing bool
 	outage  outage
@@ -73,12 +64,11 @@ type connectionHost interface {
 
 // connection keeps one logged-in link to any gateway, and carries the requests over it.
 type connection struct {
-	env       *environment
-	host      connectionHost
-	gateways  gatewayList
-	dialPacer dialPacer
-	replacer  replacer
-	failures  failureLog
+	env      *environment
+	host     connectionHost
+	gateways gatewayList
+	replacer replacer
+	failures failureLog
 	// link is nil between connections.
 	link *link
 	// cancelDial and pendingDial are nil unless maintainLink is dialing.
@@ -89,10 +79,6 @@ type connection struct {
 	// lastErr is why the last attempt failed, or nil after a login.
 	lastErr    error
 	loginToken string
-	// connectNotBefore follows from the back-off, from Disconnect or from a gateway's retry time.
-	connectNotBefore time.Time
-	// disconnectedUntil is the end of the last Disconnect.
-	disconnectedUntil time.Time
 	// hadUnansweredFrame is set if the last link has ended with a request in flight.
 	hadUnansweredFrame bool
 	// waiterCount is the number of calls in waitUrgently.
@@ -107,8 +93,7 @@ func (c *Client) Disconnect(duration time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()
-	c.connection.connectNotBefore, c.connection.disconnectedUntil = now.Add(duration), now.Add(duration)
-	c.applyEvent(timing.DialRequested{}, now)
+	c.applyEvent(timing.Disconnected{Duration: duration}, now)
 	c.scheduleAt(now, now) // The timer wakes maintainLink.
 	c.connection.dropLink(errDisconnectCalled)
 	if cancel := c.connection.replacer.cancel; cancel != nil {
@@ -145,23 +130,32 @@ func (n *connection) maintainLink() {
 			return
 		}
 		failure := n.serveLinks()
-		if !errors.Is(failure.err, errDisconnectCalled) && !n.env.isStopped() {
-			n.failures.recordFailure(n.env, failure, time.Now())
-		}
+		n.recordFailure(failure, time.Now())
 		n.env.dispatch()
-		if !errors.Is(failure.err, errDisconnectCalled) && !n.env.isStopped() {
-			addressCount, now := len(n.gateways.listAddresses()), time.Now()
-			delay := n.dialPacer.recordFailure(failure, addressCount, now)
-			n.connectNotBefore = findLatest(n.connectNotBefore, now.Add(delay))
-			if delay > 0 {
-				n.env.applyEvent(timing.LinkLost{HasUnansweredFrame: failure.wasLoggedIn && n.hadUnansweredFrame}, now)
-			}
-		}
 	}
 }
 
+// recordFailure notes why no link is left.
+func (n *connection) recordFailure(failure dialFailure, now time.Time) {
+	if errors.Is(failure.err, errDisconnectCalled) || n.env.isStopped() {
+		return
+	}
+	n.failures.recordFailure(n.env, failure, now)
+	if !failure.WasLoggedIn {
+		n.env.applyEvent(timing.DialFailed{DialFailure: failure.DialFailure, AddressCount: n.gateways.countAddresses()}, now)
+		return
+	}
+	n.env.applyEvent(timing.LinkLost{
+		RetryAfter: failure.RetryAfter, IsUnavailable: failure.IsUnavailable, HasUnansweredFrame: n.hadUnansweredFrame,
+	}, now)
+}
+
+func (n *connection) planDial() timing.DialPlan {
+	return n.env.times.PlanDial(n.gateways.countAddresses())
+}
+
 func (n *connection) findDialTime() time.Time {
-	return n.env.times.FindDialTime(n.connectNotBefore, n.env.findUrgency())
+	return n.env.times.FindDialTime(n.env.findUrgency())
 }
 
 // findDialDeadline returns when the timer must wake maintainLink, or zero.
@@ -182,7 +176,7 @@ func (n *connection) waitForDialTime() error {
 
 // serveLinks dials, and reads the link and each of its replacements. It returns why none is left.
 func (n *connection) serveLinks() dialFailure {
-	attempt := &dialAttempt{tcpTimeout: n.dialPacer.findTCPTimeout()}
+	attempt := &dialAttempt{tcpTimeout: n.planDial().TCPTimeout}
 	var failure dialFailure
 	for link := n.connect(attempt); ; {
 		if link != nil {
@@ -190,27 +184,14 @@ func (n *connection) serveLinks() dialFailure {
 		}
 		n.loginFailoverAt, failure = time.Time{}, attempt.describeFailure(n.lastErr, time.Now())
 		if link != nil && link.loggedIn {
-			failure = dialFailure{err: n.lastErr, isAccepted: true, wasLoggedIn: true}
-			if time.Since(link.openedAt) >= stableConnectionAge {
-				n.resetBackoff()
+			failure.WasLoggedIn = true
+			if time.Since(link.openedAt) >= timing.StableConnectionAge {
+				n.env.applyEvent(timing.LinkProved{}, time.Now())
 			}
 		}
 		if link = n.installReplacement(); link == nil {
 			return failure
 		}
-	}
-}
-
-func (n *connection) resetBackoff() {
-	n.dialPacer, n.replacer.pacer, n.replacer.notBefore = dialPacer{}, dialPacer{}, time.Time{}
-}
-
-// restartDials lets a client without a link dial as a new one would, within reconnectBackoff.limit.
-func (n *connection) restartDials(now time.Time) {
-	n.dialPacer = dialPacer{}
-	if dialAt := findLatest(n.disconnectedUntil, now.Add(drawJitteredDelay(reconnectBackoff.limit, 0))); dialAt.Before(n.connectNotBefore) {
-		n.connectNotBefore = dialAt
-		n.env.wakeWaiters()
 	}
 }
 
@@ -223,15 +204,17 @@ func (n *connection) sleep(duration time.Duration, isInterrupted func() bool) {
 
 // connect makes attempt with mutex released. It returns the new link, or sets lastErr.
 func (n *connection) connect(attempt *dialAttempt) *link {
-	err := n.prepareAttempt(n.env.lifetime, attempt, n.gateways.needsDirectory(&n.dialPacer, time.Now()))
+	err := n.prepareAttempt(n.env.lifetime, attempt, n.gateways.needsDirectory(n.planDial().SuspectsDirectory, time.Now()))
 	if n.gateways.lastAddress = ""; err != nil {
 		n.lastErr = err
 		return nil
 	}
-	attempt.timeout = n.dialPacer.findDialTimeout(len(n.gateways.listAddresses()))
+	plan := n.planDial() // The directory may have changed the number of addresses.
+	attempt.timeout = plan.Timeout
 	ctx, cancel := context.WithTimeout(n.env.lifetime, attempt.timeout)
 	defer cancel()
-	if n.cancelDial, n.pendingDial = cancel, attempt; n.dialPacer.allowsFallback() {
+	n.cancelDial, n.pendingDial = cancel, attempt
+	if plan.AllowsSpeculation {
 		n.loginFailoverAt = attempt.startedAt.Add(loginFailoverDelay)
 		n.env.scheduleAt(n.loginFailoverAt, attempt.startedAt)
 	}
@@ -255,12 +238,11 @@ func (n *connection) startLink(link *link) error {
 	now := time.Now()
 	link.openedAt, link.receivedAt, link.helloDue = now, now, link.helloID == 0
 	n.link, n.gateways.lastAddress = link, link.address
-	if n.env.isStopped() || now.Before(n.connectNotBefore) {
+	if n.env.isStopped() || now.Before(n.env.times.FindDialTime(timing.Awaited)) {
 		n.dropLink(errDisconnectCalled)
 		return nil
 	}
-	n.env.backlogNotBefore = time.Time{}
-	n.env.pairing.pauseAfterAdmission(&n.dialPacer, now)
+	n.env.applyEvent(timing.RetriesRestarted{}, now)
 	n.host.handleNewLink(now)
 	if n.sendDueFrame(now); n.link != link && !n.env.isStopped() && !errors.Is(n.lastErr, errDisconnectCalled) {
 		return n.lastErr

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/viewer/timing"
 	"github.com/novellastream/chunkpay/protocol"
 	"github.com/novellastream/chunkpay/test/fakeservice"
 )
@@ -160,7 +161,7 @@ func TestClientFindsTheOnlyLiveGateway(t *testing.T) {
 			return refused[address]
 		}
 		client := f.startClient("alice", func(config *Config) { config.Directory = StaticDirectory(directory) })
-		testutil.RequireEqual(t, "dials in the first round", f.countDials(), 1+maxImmediateRetries)
+		testutil.RequireEqual(t, "dials in the first round", f.countDials(), 1+timing.MaxImmediateRetries)
 		advanceTime(10 * time.Minute)
 		testutil.RequireEqual(t, "Connected", client.Connected(), true)
 	})
@@ -206,8 +207,8 @@ func TestOpenIsRepeatedUnchanged(t *testing.T) {
 		expectedConnections int64
 	}{
 		"retry time": {&Error{Reason: protocol.CodeOverloaded, RetryAfterMillis: 3000}, false, 0, 3 * time.Second, 1},
-		"lost reply": {nil, true, 0, requestFailoverDelay, 2},
-		"slow dial":  {nil, true, 5 * time.Second, requestFailoverDelay + 5*time.Second, 2},
+		"lost reply": {nil, true, 0, timing.AwaitedFailoverDelay, 2},
+		"slow dial":  {nil, true, 5 * time.Second, timing.AwaitedFailoverDelay + 5*time.Second, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runSimulated(t, func(t *testing.T, f *fixture) {
@@ -217,7 +218,7 @@ func TestOpenIsRepeatedUnchanged(t *testing.T) {
 				f.setDialDelay(testCase.dialDelay)
 				f.interceptNext(1, protocol.TypeOpen, testCase.refusal, testCase.dropReply)
 				downloader.NewPayer(f.buildCandidate(uploader), nil)
-				advanceTime(2 * replyTimeout)
+				advanceTime(2 * timing.ReplyTimeout)
 
 				var bodies [][]byte
 				for _, frame := range f.takeFrames("downloader") {

@@ -7,17 +7,18 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/viewer/timing"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-const (
-	// fetchTimeout limits a call of Config.Login or Config.Directory.
-	fetchTimeout = 8 * time.Second
-	// tcpHandshakeTimeout is short, since a SYN that is not answered has cost almost nothing.
-	tcpHandshakeTimeout = 2900 * time.Millisecond
-	// dialTimeout is long, since a handshake that is abandoned has spent its packets in vain.
-	dialTimeout = 30 * time.Second
-)
+// fetchTimeout limits a call of Config.Login or Config.Directory.
+const fetchTimeout = 8 * time.Second
+
+// dialFailure describes a dial that has failed, or a link that has ended.
+type dialFailure struct {
+	timing.DialFailure
+	err error
+}
 
 // dialAttempt is one attempt at a connection.
 type dialAttempt struct {
@@ -32,7 +33,7 @@ type dialAttempt struct {
 	// timeout limits the dial and its login.
 	timeout   time.Duration
 	startedAt time.Time
-	// hasPromptHandshake is set if the Dialer has returned a Conn within singleSYNTimeout. A browser's shows no handshake.
+	// hasPromptHandshake is set if the Dialer has returned a Conn within timing.SingleSYNTimeout. A browser's shows no handshake.
 	hasPromptHandshake bool
 	// The remaining fields are those of dialFailure.
 	isAccepted, hasFetchFailed bool
@@ -44,11 +45,15 @@ func (a *dialAttempt) describeFailure(err error, now time.Time) dialFailure {
 	if !a.startedAt.IsZero() {
 		duration = now.Sub(a.startedAt)
 	}
-	isTimeout := duration >= dialTimeout/2 || errors.Is(err, context.DeadlineExceeded) || !a.isAccepted && duration >= a.tcpTimeout
-	return dialFailure{
-		err: err, isAccepted: a.isAccepted, hasFetchFailed: a.hasFetchFailed,
-		isSlow: isTimeout || duration >= slowFailureTime, isTimeout: isTimeout, admissionWait: max(duration-dialTimeout, 0),
+	isTimeout := duration >= timing.DialTimeout/2 || errors.Is(err, context.DeadlineExceeded) || !a.isAccepted && duration >= a.tcpTimeout
+	failure := timing.DialFailure{
+		IsAccepted: a.isAccepted, HasFetchFailed: a.hasFetchFailed, AdmissionWait: max(duration-timing.DialTimeout, 0),
+		IsSlow: isTimeout || duration >= timing.SlowFailureTime, IsTimeout: isTimeout,
 	}
+	if refusal, isRefusal := errors.AsType[*Error](err); isRefusal {
+		failure.RetryAfter, failure.IsUnavailable = refusal.RetryAfter(), isUnavailable(refusal)
+	}
+	return dialFailure{failure, err}
 }
 
 // runUnlocked calls work with mutex released, on another goroutine: a handshake needs a
@@ -81,7 +86,8 @@ func (n *connection) prepareAttempt(ctx context.Context, attempt *dialAttempt, f
 	if attempt.address, attempt.fallbackAddress = n.gateways.takeAddresses(); attempt.address == "" {
 		return errors.New("client: the directory lists no gateway")
 	}
-	if attempt.startedAt = time.Now(); !n.dialPacer.allowsFallback() || !n.replacer.pacer.allowsFallback() {
+	attempt.startedAt = time.Now()
+	if !n.planDial().AllowsFallback {
 		attempt.fallbackAddress = ""
 	}
 	return nil
@@ -104,7 +110,7 @@ func (n *connection) fetchDirectory(ctx context.Context, attempt *dialAttempt) e
 
 // openLink dials, and passes the link to start, with mutex released. The end of ctx interrupts both.
 func (n *connection) openLink(ctx context.Context, attempt *dialAttempt, start func(*link) error) (*link, error) {
-	opened := &link{minReplyTime: replyTimeout, loginDeadline: attempt.startedAt.Add(max(attempt.timeout, dialTimeout))}
+	opened := &link{loginDeadline: attempt.startedAt.Add(max(attempt.timeout, timing.DialTimeout))}
 	err := n.runUnlocked(func() (err error) {
 		if opened.conn, err = dialGateway(ctx, n.env.config.Dialer, attempt); err != nil {
 			return err

@@ -19,7 +19,7 @@ type failureLog struct {
 // restarts or sheds viewers, so only a failed dial is a warning.
 func (l *failureLog) recordFailure(env *environment, failure dialFailure, now time.Time) {
 	isReported := !l.reportedAt.IsZero() && now.Sub(l.reportedAt) < failureLogInterval
-	if failure.wasLoggedIn || isReported {
+	if failure.WasLoggedIn || isReported {
 		env.config.Logger.Debug("no gateway connection", "error", failure.err)
 		return
 	}

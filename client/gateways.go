@@ -29,17 +29,15 @@ func (l *gatewayList) setDirectory(directory *Directory, now time.Time) {
 	l.directory, l.updatedAt = directory, now
 }
 
-// needsDirectory reports whether a call of Config.Directory precedes the dial after the failures
-// in pacer. A silent or overloaded address usually serves the directory too, and a fetch would
-// take a handshake from a viewer. So only every fifth dial has one once a failure has been slow,
-// unless the last has waited for minutes.
-func (l *gatewayList) needsDirectory(pacer *dialPacer, now time.Time) bool {
+// needsDirectory reports whether a call of Config.Directory precedes a dial. isSuspect is timing.DialPlan.SuspectsDirectory.
+func (l *gatewayList) needsDirectory(isSuspect bool, now time.Time) bool {
 	if l.configuredAddress == "" {
 		return true
 	}
-	isDue := pacer.failureCount > 0 && (!pacer.hasSlowFailure() || pacer.hasAdmissionTimedOut || pacer.failureCount%5 == 0)
-	return isDue && !l.isConfirmed && now.Sub(l.updatedAt) >= directoryMaxAge
+	return isSuspect && !l.isConfirmed && now.Sub(l.updatedAt) >= directoryMaxAge
 }
+
+func (l *gatewayList) countAddresses() int { return len(l.listAddresses()) }
 
 func (l *gatewayList) listAddresses() []string {
 	var order []string

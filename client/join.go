@@ -34,7 +34,7 @@ func (c *Client) FindAndFundPeers(count, chainCount int) {
 		c.swarm.findPeers(count, now)
 	} else if !join.isPending {
 		c.swarm.heldReply = nil
-		join.dueAt, join.isPending = c.pairing.postpone(now), true
+		join.dueAt, join.isPending = now, true
 		join.candidateCount, join.chainCount = min(count, protocol.MaxPeersPerReply), min(chainCount, protocol.MaxChainsPerJoin)
 	}
 	c.schedule(now)
@@ -45,14 +45,6 @@ func (c *Client) IsFunded(candidate Candidate) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.opener.join.findUnadopted(candidate) >= 0
-}
-
-// findJoinDeadline returns when a Join that has not been queued may leave, or zero.
-func (o *opener) findJoinDeadline() time.Time {
-	if o.join.dueAt.IsZero() || o.env.closing {
-		return o.join.dueAt
-	}
-	return o.env.pairing.postpone(o.join.dueAt)
 }
 
 // startJoin queues the Join that is due. The session must have no request in flight.

@@ -12,9 +12,7 @@ func (c *Client) HandleNetworkChange() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	n, now := &c.connection, time.Now()
-	n.resetBackoff()
-	n.connectNotBefore = n.disconnectedUntil
-	c.applyEvent(timing.DialRequested{}, now)
+	c.applyEvent(timing.NetworkChanged{}, now)
 	c.scheduleAt(now, now) // The timer wakes maintainLink.
 	n.dropLink(errDisconnectCalled)
 }

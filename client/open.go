@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/viewer/timing"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -22,7 +23,7 @@ const (
 
 // refusalBackoff applies after a permanent refusal, whose cause, such as a low
 // balance, changes slowly.
-var refusalBackoff = backoff{initial: 10 * time.Second, limit: time.Minute}
+var refusalBackoff = timing.Backoff{Initial: 10 * time.Second, Limit: time.Minute}
 
 // opener is what the payers of a Client share: the session in which it opens their chains.
 type opener struct {
@@ -68,7 +69,7 @@ func (o *opener) findDeadline() (deadline time.Time) {
 	if o.openInFlight || o.startingSession {
 		return deadline
 	}
-	deadline = o.findJoinDeadline()
+	deadline = o.join.dueAt
 	for _, payer := range o.payers {
 		if payer.refusal != nil && !payer.openDueAt.IsZero() {
 			deadline = findEarliest(deadline, o.env.findRetryTime(payer.openDueAt))
@@ -97,7 +98,7 @@ func (o *opener) startOpen(now time.Time) bool {
 	if !isDue(o.findDeadline(), now) && !o.hasDeferredChain() {
 		return false
 	}
-	if isDue(o.findJoinDeadline(), now) {
+	if isDue(o.join.dueAt, now) {
 		o.startJoin(now)
 		return true
 	}
@@ -122,7 +123,7 @@ func (o *opener) beginOpen(orders []chainOrder, now time.Time) protocol.Open {
 	session, sequence := o.takeSequence()
 	o.openInFlight = true
 	return protocol.Open{
-		Session: session, Sequence: sequence, UseCash: o.env.config.UseCash, Urgent: !o.env.pairing.hasCommitment,
+		Session: session, Sequence: sequence, UseCash: o.env.config.UseCash, Urgent: !o.env.hasCommitment,
 		Chains: o.buildChainRequests(orders, now),
 	}
 }
@@ -239,8 +240,7 @@ func (o *opener) planRefusedOrders(orders []chainOrder, timing Timing) {
 		return
 	}
 	o.refusedOpenCount++
-	o.env.recordRefusal(refused[0].refusal.Reason, timing.SentAt, timing.DoneAt)
-	retryAt := timing.DoneAt.Add(drawRefusalDelay(refused[0].refusal.Reason, o.refusedOpenCount))
+	retryAt := o.env.planReplacement(refused[0].refusal.Reason, o.refusedOpenCount, timing)
 	for _, payer := range refused {
 		payer.openDueAt = retryAt
 	}
@@ -269,7 +269,7 @@ func (o *opener) completeOrder(order *chainOrder, commitment *payword.Commitment
 		payer.setRefusal(refusal)
 		return
 	}
-	event.Terms, event.First, o.env.pairing.hasCommitment = commitment.Terms, !o.env.pairing.hasCommitment, true
+	event.Terms, event.First, o.env.hasCommitment = commitment.Terms, !o.env.hasCommitment, true
 	queueCallback(o.env, o.env.config.Observer.Open, event)
 	payer.setRefusal(nil)
 	if payer.closed {
@@ -282,14 +282,6 @@ func (o *opener) completeOrder(order *chainOrder, commitment *payword.Commitment
 	if length := commitment.Terms.Length; int(length) < order.idealLength {
 		payer.shortLength = length
 	}
-}
-
-// drawRefusalDelay returns the delay before a new request replaces a refused one.
-func drawRefusalDelay(code Code, refusalCount int) time.Duration {
-	if code.Retryable() {
-		return requestBackoff.drawDelay(refusalCount, 0)
-	}
-	return refusalBackoff.drawDelay(refusalCount, 0)
 }
 
 // setRefusal records the outcome of an open, and notifies the application.

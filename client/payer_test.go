@@ -93,7 +93,7 @@ func TestRefusedOpenIsRequestedAgain(t *testing.T) {
 		advanceTime(time.Second)
 		requireCode(t, payer.Err(), CodeInsufficientFunds)
 		f.Update(func() { f.FindBalance(deriveAccount("downloader")).Allowance = testFunds })
-		advanceTime(refusalBackoff.initial)
+		advanceTime(refusalBackoff.Initial)
 		testutil.RequireNoError(t, payer.Err())
 		testutil.RequireEqual(t, "commitment count", len(payer.TakeCommitments()), 1)
 		testutil.RequireEqual(t, "notify count", notifyCount, 2)

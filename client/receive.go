@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/viewer/timing"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -52,10 +53,11 @@ func (n *connection) handleFrame(frame []byte, now time.Time) error {
 
 func (n *connection) handleMessage(message protocol.RawMessage, now time.Time) error {
 	if request := n.env.requests.findRequest(message.RequestID()); request != nil {
-		link, sentAt := n.link, request.attemptAt
-		hadOutage := link.outage.lastRequest != nil
-		if link.outage.recordReply(request, sentAt, n.handleReply(request, message, now), now); hadOutage && link.outage.lastRequest == nil {
-			n.repeatProbe(link, now)
+		link, sentAt, urgency := n.link, request.attemptAt, n.env.findUrgency()
+		refusal := n.handleReply(request, message, now)
+		link.outage.recordReply(request, sentAt, refusal, now)
+		if link.outage.lastRequest == nil {
+			n.env.applyEvent(timing.Answered{ReplyTime: now.Sub(sentAt), OpenedAt: link.openedAt, Urgency: urgency}, now)
 		}
 		return nil
 	}
@@ -127,7 +129,7 @@ func (n *connection) handleRefusal(message protocol.RawMessage, now time.Time) e
 	default:
 		// A gateway that is about to close the connection states when to return.
 		if retryAfter := refusal.RetryAfter(); retryAfter > 0 {
-			n.connectNotBefore = now.Add(reconnectBackoff.drawDelay(1, retryAfter))
+			n.env.applyEvent(timing.ReturnRequested{RetryAfter: retryAfter}, now)
 		}
 		queueCallback(n.env, n.env.config.Handlers.Refused, refusal)
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/viewer/timing"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -81,7 +82,7 @@ func (c *Client) Flush(ctx context.Context) error {
 	defer c.mutex.Unlock()
 	now := time.Now()
 	c.redeemer.flush(now)
-	c.backlogNotBefore = time.Time{}
+	c.applyEvent(timing.RetriesRestarted{}, now)
 	err := c.connection.waitUrgently(ctx, func() bool { return !c.hasCallbacks() && c.redeemer.isFlushed(now) })
 	return errors.Join(err, c.redeemer.takeLoss())
 }
@@ -256,7 +257,7 @@ func (r *redeemer) findClaimDeadline(claim *claim) time.Time {
 		deadline = claim.unsentSince.Add(maxCancellationAge)
 	} else if claim.source == SourcePayer && !claim.isStored {
 		// The payee of a broken pair waits for this token for only lastTokenTimeout.
-		deadline = findEarliest(deadline, r.env.pairing.postpone(claim.unsentSince))
+		deadline = findEarliest(deadline, claim.unsentSince)
 	}
 	if claim.countUnredeemed()*amountTriggerDivisor >= r.env.config.Policy.MaxUnredeemedTokens {
 		deadline = findEarliest(deadline, claim.newestTokenAt)

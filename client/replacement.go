@@ -16,24 +16,13 @@ import (
 // each pair. So the client keeps a failing link, makes one speculative dial, and moves only
 // if the new link works. journal/decisions/overload.md has the measurements.
 const (
-	requestFailoverDelay = timing.AwaitedFailoverDelay
 	// loginFailoverDelay is the time for which a dial and its login have had no reply when that dial starts.
 	loginFailoverDelay = 2 * time.Second
-	replyTimeout       = timing.ReplyTimeout
-	// singleSYNTimeout ends a TCP handshake before its first retransmission. A congested
-	// network fails it, at the cost of one packet.
-	singleSYNTimeout = 900 * time.Millisecond
 	// replacementTimeout limits a speculative dial with its login.
 	replacementTimeout = 8 * time.Second
-	// maxBalancerRetries limits the dials that soon follow one which a balancer has passed to a hung host.
-	maxBalancerRetries = 2
 	// lastRetryTimeout is the time that a link with an outage has once its replacement works.
 	lastRetryTimeout = 500 * time.Millisecond
 )
-
-// replacementBackoff spaces the further dials of one silence. They serve a client whose host
-// has died while the network or the other hosts were overloaded.
-var replacementBackoff = backoff{initial: 80 * time.Second, limit: findRetryLimit(acceptedDialPackets)}
 
 var errLedgerOutage = errors.New("the gateway cannot reach the ledger either")
 
@@ -43,9 +32,6 @@ type replacer struct {
 	cancel context.CancelFunc
 	// link is nil, except from the success of that dial until maintainLink installs it.
 	link *link
-	// pacer and notBefore are cleared by a timely reply on a stable link.
-	pacer     dialPacer
-	notBefore time.Time
 }
 
 // outage is a series of replies with CodeUnavailable or CodeUnknown on one link.
@@ -101,11 +87,10 @@ func (n *connection) findFailoverDeadline() time.Time {
 
 // findReplacementDeadline returns when the next speculative dial starts, or zero.
 func (n *connection) findReplacementDeadline() time.Time {
-	deadline := n.findFailoverDeadline()
-	if deadline.IsZero() || n.replacer.cancel != nil || n.replacer.link != nil {
+	if n.replacer.cancel != nil || n.replacer.link != nil {
 		return time.Time{}
 	}
-	return findLatest(deadline, n.replacer.notBefore)
+	return n.env.times.FindSpeculationTime(n.findFailoverDeadline())
 }
 
 // cancelSpeculativeReplacement ends a speculative dial if the link works again.
@@ -126,15 +111,16 @@ func (n *connection) startDueReplacement(now time.Time) {
 		defer cancel()
 		n.env.mutex.Lock()
 		defer n.env.mutex.Unlock()
-		delay := n.replaceLink(ctx, checksLedger)
-		n.replacer.cancel, n.replacer.notBefore = nil, findLatest(n.replacer.notBefore, time.Now().Add(delay))
+		ended := n.replaceLink(ctx, checksLedger)
+		n.replacer.cancel = nil
+		n.env.applyEvent(ended, time.Now())
 		n.env.dispatch()
 	}()
 }
 
-// replaceLink makes one speculative dial, and returns the least time until the next.
-func (n *connection) replaceLink(ctx context.Context, checksLedger bool) time.Duration {
-	attempt := &dialAttempt{tcpTimeout: singleSYNTimeout}
+// replaceLink makes one speculative dial.
+func (n *connection) replaceLink(ctx context.Context, checksLedger bool) timing.SpeculationEnded {
+	attempt := &dialAttempt{tcpTimeout: timing.SingleSYNTimeout}
 	if n.link != nil {
 		attempt.linkHost = n.link.host
 	} else if n.pendingDial != nil {
@@ -147,7 +133,6 @@ func (n *connection) replaceLink(ctx context.Context, checksLedger bool) time.Du
 		n.env.schedule(time.Now())
 		n.sleep(lastRetryTimeout, func() bool { return n.link == nil })
 	}
-	minDelay := replacementBackoff.drawDelay(1, 0)
 	switch {
 	case err == nil && ctx.Err() == nil:
 		n.replacer.link = opened
@@ -156,49 +141,29 @@ func (n *connection) replaceLink(ctx context.Context, checksLedger bool) time.Du
 		if n.cancelDial != nil {
 			n.cancelDial()
 		}
-		return minDelay
+		return timing.SpeculationEnded{Outcome: timing.SpeculationSucceeded}
 	case err == nil:
 		_ = opened.conn.Close()
-		return minDelay
+		return timing.SpeculationEnded{Outcome: timing.SpeculationSucceeded}
 	case errors.Is(err, errLedgerOutage):
 		if n.link != nil {
 			n.link.outage.lastFailedAt = time.Time{} // The next dial needs new evidence.
 		}
-		return drawJitteredDelay(replacementBackoff.limit, 0)
+		return timing.SpeculationEnded{Outcome: timing.SpeculationFoundOutage}
 	}
 	if refusal, ok := errors.AsType[*Error](err); ok && isLoginTokenRefusal(refusal) {
 		n.loginToken = ""
 	}
 	failure := attempt.describeFailure(err, time.Now())
 	if ctx.Err() != nil {
-		failure.isSlow, failure.isTimeout = true, true
+		failure.IsSlow, failure.IsTimeout = true, true
 	}
-	delay := n.replacer.pacer.recordFailure(failure, len(n.gateways.listAddresses())-1, time.Now())
-	if failure.isSlow && !n.isLoggedIn() {
-		// The other dial is still waiting, so the cause is overload rather than one host.
-		return drawJitteredDelay(replacementBackoff.limit, 0)
-	} else if failure.isSlow && attempt.hasPromptHandshake && n.link.receivedAt.Before(attempt.startedAt) && n.replacer.pacer.failureCount <= maxBalancerRetries {
-		// The network has carried a TLS handshake at once, but neither link has had a frame since. So a
-		// balancer has made that handshake and chosen a hung host, and may choose another.
-		return drawJitteredDelay(firstSlowFailureDelay, 0)
-	} else if failure.isSlow && attempt.host != "" && attempt.host == attempt.linkHost {
-		// There is no other host, and a proxy accepts such a dial in a congestion, which its handshake prolongs.
-		return drawJitteredDelay(replacementBackoff.limit, 0)
-	} else if failure.isSlow {
-		ceiling := replacementBackoff.findCeiling(n.replacer.pacer.failureCount)
-		if !failure.isAccepted {
-			// The link's own host may be dead, so this costs what it would for a client without a link.
-			ceiling = min(ceiling, findRetryLimit(unacceptedDialPackets))
-		}
-		return max(delay, drawJitteredDelay(ceiling, 0))
+	return timing.SpeculationEnded{
+		Failure: failure.DialFailure, OtherAddressCount: n.gateways.countAddresses() - 1, IsLoggedIn: n.isLoggedIn(),
+		HasPromptHandshake: attempt.hasPromptHandshake && n.isLoggedIn() && n.link.receivedAt.Before(attempt.startedAt),
+		IsFalseAlarm:       n.isLoggedIn() && !isDue(n.findFailoverDeadline(), time.Now()),
+		HasReachedSameHost: attempt.host != "" && attempt.host == attempt.linkHost,
 	}
-	return delay
-}
-
-// restartReplacements is restartDials for a client whose link may be to a dead host.
-func (n *connection) restartReplacements(now time.Time) {
-	n.replacer.pacer = dialPacer{}
-	n.replacer.notBefore = slices.MinFunc([]time.Time{n.replacer.notBefore, now.Add(drawJitteredDelay(reconnectBackoff.limit, 0))}, time.Time.Compare)
 }
 
 // openVerifiedLink returns a link whose gateway has accepted the login and, with checksLedger,

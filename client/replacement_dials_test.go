@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/viewer/timing"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -15,9 +16,9 @@ func TestConsecutiveSlowRepliesCauseFewDials(t *testing.T) {
 		dialDelay, replyDelay time.Duration
 		maxDialCount          int
 	}{
-		{500 * time.Millisecond, requestFailoverDelay + 250*time.Millisecond, 2},
+		{500 * time.Millisecond, timing.AwaitedFailoverDelay + 250*time.Millisecond, 2},
 		// replacementBackoff allows three speculative dials in these 145 s.
-		{2 * time.Second, replyTimeout - time.Second, 4},
+		{2 * time.Second, timing.ReplyTimeout - time.Second, 4},
 	} {
 		runSimulated(t, func(t *testing.T, f *fixture) {
 			client := f.startClient("alice")
@@ -43,8 +44,8 @@ func TestLeavingAGatewayWithoutTheLedgerCostsOneDial(t *testing.T) {
 			pool.fault.Store(fault)
 			start := time.Now()
 			requireBalanceRead(t, client)
-			if elapsed := time.Since(start); elapsed < requestFailoverDelay || elapsed > failoverTarget {
-				t.Errorf("%s: the read took %v, expected %v to %v", fault, elapsed, requestFailoverDelay, failoverTarget)
+			if elapsed := time.Since(start); elapsed < timing.AwaitedFailoverDelay || elapsed > failoverTarget {
+				t.Errorf("%s: the read took %v, expected %v to %v", fault, elapsed, timing.AwaitedFailoverDelay, failoverTarget)
 			}
 			testutil.RequireEqual(t, "dial count", f.countDials(), 2)
 		})
@@ -56,7 +57,7 @@ func TestOneLateReplyDoesNotBlockALaterFailover(t *testing.T) {
 		pool := &faultyPool{service: f.fakeService}
 		client := f.startClient("alice", func(config *Config) { config.Dialer = pool })
 		f.setDialDelay(time.Hour)
-		f.setReplyDelay(requestFailoverDelay + time.Second/2)
+		f.setReplyDelay(timing.AwaitedFailoverDelay + time.Second/2)
 		requireBalanceRead(t, client)
 		f.setDialDelay(0)
 		f.setReplyDelay(0)
@@ -74,7 +75,7 @@ func TestLateRefusalDoesNotBlockALaterFailover(t *testing.T) {
 		pool := &faultyPool{service: f.fakeService}
 		client := f.startClient("alice", func(config *Config) { config.Dialer = pool })
 		f.setDialDelay(time.Hour)
-		f.setReplyDelay(requestFailoverDelay + time.Second/2)
+		f.setReplyDelay(timing.AwaitedFailoverDelay + time.Second/2)
 		f.interceptNext(1, protocol.TypeGetBalance, protocol.NewError(protocol.CodeUnavailable), false)
 		time.AfterFunc(time.Second, func() { f.setReplyDelay(0) })
 		requireBalanceRead(t, client)
@@ -96,8 +97,8 @@ func TestIdleClientLeavesASecondHungGateway(t *testing.T) {
 			f.interceptNext(1, protocol.TypeGetBalance, nil, true)
 			start := time.Now()
 			requireBalanceRead(t, client)
-			testutil.RequireEqual(t, "latency", time.Since(start).Round(time.Second), requestFailoverDelay)
-			advanceTime(stableConnectionAge)
+			testutil.RequireEqual(t, "latency", time.Since(start).Round(time.Second), timing.AwaitedFailoverDelay)
+			advanceTime(timing.StableConnectionAge)
 		}
 	})
 }
@@ -123,7 +124,7 @@ func TestCloseLeavesADeadHostDespiteTheBackoff(t *testing.T) {
 		// The dial after 57 s for the redemption and 3 s of silence has timed out.
 		advanceTime(time.Minute + replacementTimeout + time.Second)
 		f.setDialDelay(0)
-		ctx, cancel := context.WithTimeout(t.Context(), reconnectBackoff.limit+time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), timing.ClosingDialDelay+time.Second)
 		defer cancel()
 		testutil.RequireNoError(t, uploader.Close(ctx))
 	})
@@ -173,6 +174,6 @@ func TestHungPoolBehindATLSBalancerCausesFewDials(t *testing.T) {
 		f.Update(func() { f.Intercept = func(protocol.RawMessage) (*Error, bool) { return nil, true } })
 		client.RefreshBalance()
 		advanceTime(90 * time.Second)
-		testutil.RequireEqual(t, "dial count", f.countDials(), 2+maxBalancerRetries)
+		testutil.RequireEqual(t, "dial count", f.countDials(), 2+timing.MaxBalancerRetries)
 	})
 }

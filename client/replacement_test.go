@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/viewer/timing"
 	"github.com/novellastream/chunkpay/protocol"
 	"github.com/novellastream/chunkpay/test/fakeservice"
 )
@@ -115,12 +116,12 @@ func TestRequestMovesFromASilentGatewayToAnother(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		client := f.startClient("alice")
 		for range 2 {
-			advanceTime(stableConnectionAge)
+			advanceTime(timing.StableConnectionAge)
 			requireBalanceRead(t, client)
 			f.interceptNext(1, protocol.TypeGetBalance, nil, true)
 			start := time.Now()
 			requireBalanceRead(t, client)
-			testutil.RequireEqual(t, "latency", time.Since(start).Round(time.Second), requestFailoverDelay)
+			testutil.RequireEqual(t, "latency", time.Since(start).Round(time.Second), timing.AwaitedFailoverDelay)
 		}
 		if len(f.Dials) != 3 || f.Dials[0].Address == f.Dials[1].Address || f.Dials[1].Address == f.Dials[2].Address {
 			t.Errorf("dials are %v, expected 3 that alternate between the gateways", f.Dials)
@@ -150,7 +151,7 @@ func TestCongestedLinkIsKept(t *testing.T) {
 		{time.Hour, 20 * time.Second, 2},
 		{time.Hour, 5 * time.Minute, 7},
 		// The new link is as slow as the old one.
-		{0, requestFailoverDelay + time.Second, 2},
+		{0, timing.AwaitedFailoverDelay + time.Second, 2},
 	} {
 		runSimulated(t, func(t *testing.T, f *fixture) {
 			client := f.startClient("alice")
@@ -182,7 +183,7 @@ func TestBacklogOfASilentLinkSharesOneFrame(t *testing.T) {
 
 func TestLedgerOutageMovesNobody(t *testing.T) {
 	for outage, maxDialCount := range map[time.Duration]int{
-		time.Second: 1, requestFailoverDelay: 2, time.Minute: 2, time.Hour: 30,
+		time.Second: 1, timing.AwaitedFailoverDelay: 2, time.Minute: 2, time.Hour: 30,
 	} {
 		runSimulated(t, func(t *testing.T, f *fixture) {
 			client := f.startClient("alice")

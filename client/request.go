@@ -9,8 +9,6 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-var requestBackoff = backoff{initial: 100 * time.Millisecond, limit: 4 * time.Second}
-
 // request is a message that the client repeats unchanged, on any connection,
 // until it is acknowledged or permanently refused.
 type request struct {
@@ -22,7 +20,9 @@ type request struct {
 	complete func(timing Timing, refusal *Error)
 	// once completes the request after its first attempt, whatever the outcome.
 	once bool
-	// isRefused is set if the last attempt was refused. The next need not force a frame at attemptAt.
+	// hasCaller is set if a call blocks until the outcome.
+	hasCaller bool
+	// isRefused is set while the request waits for the retry that all refused requests without a caller share.
 	isRefused bool
 	// id identifies the attempt in flight, or is 0.
 	id uint32

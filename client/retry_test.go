@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/viewer/timing"
 )
 
 // TestLoadOfFailingDialsIsBounded counts the packets that each kind of failure costs on Linux.
@@ -33,16 +34,16 @@ func TestLoadOfFailingDialsIsBounded(t *testing.T) {
 			start := time.Now()
 			<-ctx.Done()
 			return nil, 1 + int(time.Since(start)/time.Second) + 2*synAckCount
-		}, delayedDialAge + time.Minute},
+		}, timing.DelayedDialAge + time.Minute},
 		"stalled handshake": {func(context.Context) (net.Conn, int) {
 			socket, _ := net.Pipe()
-			return socket, acceptedDialPackets
+			return socket, timing.AcceptedDialPackets
 		}, 2 * time.Minute},
 		"refused SYN": {func(context.Context) (net.Conn, int) { return nil, 2 }, 3 * time.Minute},
 		"closed handshake": {func(context.Context) (net.Conn, int) {
 			socket, host := net.Pipe()
 			host.Close()
-			return socket, acceptedDialPackets
+			return socket, timing.AcceptedDialPackets
 		}, 21 * time.Minute},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -63,7 +64,7 @@ func TestLoadOfFailingDialsIsBounded(t *testing.T) {
 				totalPacketCount.Store(0)
 				advanceTime(duration)
 				// The delays are random, so their mean has a tolerance of more than 5 standard deviations.
-				limit := int64(clientCount*duration/retryPacketInterval) * 105 / 100
+				limit := int64(clientCount*duration/timing.RetryPacketInterval) * 105 / 100
 				checkPacketCount := func(minimum int64) error {
 					if packetCount := totalPacketCount.Load(); packetCount > limit || packetCount < minimum {
 						return fmt.Errorf("packet count is %d, expected %d to %d", packetCount, minimum, limit)
@@ -74,26 +75,10 @@ func TestLoadOfFailingDialsIsBounded(t *testing.T) {
 				if name == "dropped SYN" {
 					// The client cannot tell it from a late answer, and so waits for that one's packets.
 					testutil.ExpectBug(t, "K172", checkPacketCount(minimum))
-					minimum = minimum * unacceptedDialPackets / delayedDialPackets
+					minimum = minimum * timing.UnacceptedDialPackets / timing.DelayedDialPackets
 				}
 				testutil.RequireNoError(t, checkPacketCount(minimum))
 			})
 		})
-	}
-}
-
-// After a restart of the gateways, the whole audience dials hosts that answer every SYN.
-func TestDialsAfterALostLinkAllowForLateAnswers(t *testing.T) {
-	const clientCount = 1000
-	var delaySum time.Duration
-	for range clientCount {
-		var pacer dialPacer
-		now, timeout := time.Now(), dialFailure{isSlow: true, isTimeout: true}
-		pacer.recordFailure(dialFailure{isAccepted: true, wasLoggedIn: true}, 1, now)
-		pacer.recordFailure(timeout, 1, now)
-		delaySum += pacer.recordFailure(timeout, 1, now)
-	}
-	if mean, expected := delaySum/clientCount, delayedDialPackets*retryPacketInterval; mean < expected*9/10 {
-		t.Errorf("the mean delay after two timeouts is %v, expected %v", mean, expected)
 	}
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/viewer/timing"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -23,18 +24,7 @@ func (n *connection) findFrameDeadline(now time.Time) time.Time {
 	if isDue(n.findSilenceDeadline(), now) && !n.env.closing {
 		return time.Time{} // The backlog waits, and shares one frame once the link delivers again.
 	}
-	messageAt := n.host.findMessageDeadline(now)
-	if isDue(messageAt, n.env.backlogNotBefore) && n.env.isBacklogPaused(now) {
-		if link.needsProbe {
-			messageAt = messageAt.Add(-uncongestedReplyTime)
-		} else {
-			messageAt = n.env.backlogNotBefore
-		}
-	}
-	if link.needsProbe && n.env.isBacklogPaused(now) {
-		messageAt = findEarliest(messageAt, link.probeAt)
-	}
-	return findEarliest(n.env.findRequestDeadline(), messageAt)
+	return findEarliest(n.env.findRequestDeadline(), n.host.findMessageDeadline(now), n.env.times.ProbeAt())
 }
 
 // sendDueFrame sends one frame if a deadline forces it. It releases mutex during
@@ -82,16 +72,19 @@ func (n *connection) buildFrame(now time.Time) []byte {
 		link.helloDue, link.helloID = false, n.env.requests.allocateRequestID()
 		frame = n.appendHello(frame, link.helloID)
 	}
-	if !n.env.isBacklogPaused(now) {
-		frame = n.host.appendMessages(frame, now)
-	} else if link.needsProbe && !isDue(n.env.findRequestDeadline(), now) {
+	frame = n.host.appendMessages(frame, now)
+	if isDue(n.env.times.ProbeAt(), now) && !isDue(n.env.findRequestDeadline(), now) {
 		n.env.requests.startRequest(now, &protocol.GetBalance{}, new(Balance), func(Timing, *Error) {}).once = true
 	}
+	sizeBeforeRequests := len(frame)
 	frame = n.env.requests.appendRequests(frame, now)
+	if len(frame) > sizeBeforeRequests {
+		n.env.applyEvent(timing.RequestSent{}, now)
+	}
 	if len(frame) == 0 && link.pongDue {
 		frame = protocol.AppendMessage(frame, 0, &protocol.Pong{})
 	}
-	link.pongDue, link.needsProbe = false, false
+	link.pongDue = false
 	return frame
 }
 

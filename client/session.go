@@ -54,7 +54,7 @@ func isSessionRefusal(code Code) bool {
 // credits a payer's submission only to an account that it knows, so a payee registers
 // before it could vanish.
 func (o *opener) registerAccount(now time.Time) {
-	if o.namesNextSession && !o.env.pairing.hasCommitment && !o.env.closing {
+	if o.namesNextSession && !o.env.hasCommitment && !o.env.closing {
 		o.namesNextSession = false
 		o.startSession(now)
 		o.env.schedule(now)
@@ -75,7 +75,7 @@ func (o *opener) startSession(now time.Time) {
 			return
 		}
 		o.sessionRefusalCount++
-		o.sessionNotBefore = timing.DoneAt.Add(refusalBackoff.drawDelay(o.sessionRefusalCount, 0))
+		o.sessionNotBefore = timing.DoneAt.Add(drawRetryDelay(refusalBackoff.FindCeiling(o.sessionRefusalCount), 0))
 		for _, payer := range o.payers {
 			payer.setRefusal(refusal)
 		}

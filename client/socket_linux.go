@@ -2,9 +2,6 @@ package client
 
 import (
 	"syscall"
-	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/novellastream/chunkpay/internal/base/sys/rawsocket"
 	"github.com/novellastream/chunkpay/protocol"
@@ -21,15 +18,6 @@ func (w *webSocket) useDescriptor(use func(fd int)) {
 			_ = raw.Control(func(fd uintptr) { use(int(fd)) })
 		}
 	}
-}
-
-func (w *webSocket) readQueueDelay() (delay time.Duration) {
-	w.useDescriptor(func(fd int) {
-		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			delay = time.Duration(info.Rtt-min(info.Min_rtt, info.Rtt)) * time.Microsecond
-		}
-	})
-	return delay
 }
 
 func (w *webSocket) adjustRetransmissionLimit() {

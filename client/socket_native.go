@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/proxydial"
+	"github.com/novellastream/chunkpay/internal/viewer/timing"
 )
 
 const (
@@ -107,7 +108,7 @@ func (d *TLSDialer) connectAny(ctx context.Context, attempt *dialAttempt) dialRe
 	defer cancel()
 	// A dial that must cost a congested network little sends no second SYN to the same host.
 	isSameHost := attempt.fallbackAddress == attempt.address && len(destinations) == 1
-	if attempt.fallbackAddress == "" || isSameHost && attempt.tcpTimeout == singleSYNTimeout {
+	if attempt.fallbackAddress == "" || isSameHost && attempt.tcpTimeout == timing.SingleSYNTimeout {
 		return d.connectInOrder(ctx, destinations)
 	}
 	fallbackResult := make(chan dialResult)
@@ -134,7 +135,7 @@ func (d *TLSDialer) connectAny(ctx context.Context, attempt *dialAttempt) dialRe
 }
 
 func (d *TLSDialer) connectFallback(ctx context.Context, attempt *dialAttempt) dialResult {
-	ctx, cancel := context.WithTimeout(ctx, singleSYNTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timing.SingleSYNTimeout)
 	defer cancel()
 	destinations, err := d.resolveAddress(ctx, attempt.fallbackAddress, attempt.linkHost)
 	if err != nil {

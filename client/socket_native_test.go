@@ -12,6 +12,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/viewer/timing"
 )
 
 func TestDialPassesOverASilentHost(t *testing.T) {
@@ -34,7 +35,7 @@ func TestDialPassesOverASilentHost(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			start := time.Now()
-			result := dialer.connectAny(t.Context(), &dialAttempt{address: testCase.address, fallbackAddress: testCase.fallbackAddress, tcpTimeout: tcpHandshakeTimeout})
+			result := dialer.connectAny(t.Context(), &dialAttempt{address: testCase.address, fallbackAddress: testCase.fallbackAddress, tcpTimeout: timing.TCPHandshakeTimeout})
 			testutil.RequireNoError(t, result.err)
 			if result.address != testCase.expectedAddress || time.Since(start) != testCase.expectedDelay {
 				t.Errorf("%+v: connected to %s after %v", testCase, result.address, time.Since(start))
@@ -58,7 +59,7 @@ func TestDialsUseTheHostsOfOneNameInTurn(t *testing.T) {
 			},
 		}
 		for _, expectedHost := range []string{"first:1", "second:1", "first:1"} {
-			result := dialer.connectAny(t.Context(), &dialAttempt{address: "pool:1", fallbackAddress: "pool:1", tcpTimeout: tcpHandshakeTimeout})
+			result := dialer.connectAny(t.Context(), &dialAttempt{address: "pool:1", fallbackAddress: "pool:1", tcpTimeout: timing.TCPHandshakeTimeout})
 			testutil.RequireNoError(t, result.err)
 			testutil.RequireEqual(t, "host", result.host, expectedHost)
 		}
@@ -91,8 +92,10 @@ func TestSpeculativeDialsToTheOnlyHostBackOffInFull(t *testing.T) {
 				LookupHost: func(context.Context, string) ([]string, error) { return []string{"only"}, nil },
 				DialTCP:    func(ctx context.Context, _, _ string) (net.Conn, error) { return nil, sleep.For(ctx, time.Hour) },
 			}
-			delay := client.connection.replaceLink(t.Context(), false)
-			testutil.RequireEqual(t, "the dials are frequent with a link to "+linkHost, delay <= findRetryLimit(unacceptedDialPackets), isFrequent)
+			ended := client.connection.replaceLink(t.Context(), false)
+			times := client.times.Apply(ended, time.Now())
+			delay := time.Until(times.FindSpeculationTime(time.Now()))
+			testutil.RequireEqual(t, "the dials are frequent with a link to "+linkHost, delay <= timing.FindRetryLimit(timing.UnacceptedDialPackets), isFrequent)
 		})
 	}
 }
@@ -136,7 +139,7 @@ func TestSpeculativeDialReturnsToTheHostOfTheLinkIfTheOtherIsSilent(t *testing.T
 			socket, _ := net.Pipe()
 			return socket, sleep.For(ctx, map[string]time.Duration{"silent": time.Hour}[host])
 		}}
-		result := dialer.connectAny(t.Context(), &dialAttempt{address: "silent", fallbackAddress: "link", linkHost: "link", tcpTimeout: singleSYNTimeout})
+		result := dialer.connectAny(t.Context(), &dialAttempt{address: "silent", fallbackAddress: "link", linkHost: "link", tcpTimeout: timing.SingleSYNTimeout})
 		testutil.RequireNoError(t, result.err)
 		testutil.RequireEqual(t, "host", result.host, "link")
 	})

@@ -8,6 +8,9 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
+// storedClaimPause is the longest pause of the claims from wallets after one was refused as rate_limited.
+const storedClaimPause = 4 * time.Second
+
 // submission is a claim as it was when its request was built.
 type submission struct {
 	claim                *claim
@@ -87,7 +90,7 @@ func (r *redeemer) completeSubmission(sent *submission, result *protocol.RedeemR
 		sent.redemption = new(claim.redemption)
 	}
 	if result.Code == protocol.CodeRateLimited && claim.isStored && !r.storedNotBefore.After(now) {
-		r.storedNotBefore = now.Add(drawJitteredDelay(requestBackoff.limit, 0))
+		r.storedNotBefore = now.Add(drawRetryDelay(storedClaimPause, 0))
 	}
 	event := RedeemEvent{
 		Timing: timing, Terms: sent.redemption.Terms, Index: sent.redemption.Index, Final: sent.redemption.Final,
@@ -99,8 +102,7 @@ func (r *redeemer) completeSubmission(sent *submission, result *protocol.RedeemR
 	isRefused := isTokenRefusal(result.Code) || claim.source == SourcePayer && result.Code != CodeOK && !result.Code.Retryable()
 	if result.Code != CodeOK && !isRefused {
 		claim.refusalCount++
-		r.env.recordRefusal(result.Code, timing.SentAt, now)
-		claim.unsentSince, claim.retryAt = event.OldestTokenAt, now.Add(drawRefusalDelay(result.Code, claim.refusalCount))
+		claim.unsentSince, claim.retryAt = event.OldestTokenAt, r.env.planReplacement(result.Code, claim.refusalCount, timing)
 		r.reportRedemption(event, nil)
 		return
 	}

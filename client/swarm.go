@@ -149,14 +149,13 @@ func (s *swarm) findPeers(count int, now time.Time) {
 	}
 	s.findingPeers = true
 	reply := new(protocol.Peers)
-	search := s.env.requests.startRequest(now, &protocol.FindPeers{Count: uint8(min(count, protocol.MaxPeersPerReply))}, reply, func(_ Timing, refusal *Error) {
+	s.env.requests.startRequest(now, &protocol.FindPeers{Count: uint8(min(count, protocol.MaxPeersPerReply))}, reply, func(_ Timing, refusal *Error) {
 		s.findingPeers = false
 		if refusal != nil {
 			reply.Candidates = nil
 		}
 		queueCallback(s.env, s.env.config.Handlers.Peers, reply.Candidates)
 	})
-	search.attemptAt = s.env.pairing.postpone(now)
 }
 
 // recordConnection prepares the first frame of a connection.

@@ -123,7 +123,7 @@ func (r *ticketRenewer) startDueRenewal(now time.Time) {
 			// Only another login can change a final refusal of a title that the viewer has not even announced.
 			r.isNeeded = r.isNeeded && (!r.isForNextTitle || refusal.Reason.Retryable())
 			r.refusalCount, r.lastRefusal = r.refusalCount+1, refusal
-			r.renewAt = timing.DoneAt.Add(refusalBackoff.drawDelay(r.refusalCount, 0))
+			r.renewAt = timing.DoneAt.Add(drawRetryDelay(refusalBackoff.FindCeiling(r.refusalCount), 0))
 			r.dueAt = r.renewAt.Add(ExchangeInterval)
 			return
 		}

@@ -18,6 +18,7 @@ import (
 	"github.com/gobwas/ws"
 
 	"github.com/novellastream/chunkpay/internal/base/redirect"
+	"github.com/novellastream/chunkpay/internal/viewer/timing"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -54,12 +55,14 @@ func newDefaultDialer() Dialer { return new(TLSDialer) }
 
 // Dial implements Dialer.
 func (d *TLSDialer) Dial(ctx context.Context, address string) (Conn, error) {
-	return dialGateway(ctx, d, &dialAttempt{address: address, fallbackAddress: address, tcpTimeout: dialTimeout})
+	return dialGateway(ctx, d, &dialAttempt{address: address, fallbackAddress: address, tcpTimeout: timing.DialTimeout})
 }
 
 // dialGateway sets attempt.isAccepted and attempt.hasPromptHandshake. Only a TLSDialer shows that no host has accepted.
 func dialGateway(ctx context.Context, dialer Dialer, attempt *dialAttempt) (_ Conn, err error) {
-	defer func() { attempt.hasPromptHandshake = err == nil && time.Since(attempt.startedAt) < singleSYNTimeout }()
+	defer func() {
+		attempt.hasPromptHandshake = err == nil && time.Since(attempt.startedAt) < timing.SingleSYNTimeout
+	}()
 	tlsDialer, isTLS := dialer.(*TLSDialer)
 	if !isTLS {
 		attempt.isAccepted = true

@@ -33,11 +33,20 @@ func (e *environment) findRetryTime(readyAt time.Time) time.Time {
 	return e.times.FindRetryTime(readyAt, e.findUrgency())
 }
 
-// recordRefusal notes the refusal with code of a request that left at sentAt.
-func (e *environment) recordRefusal(code Code, sentAt, now time.Time) {
-	if code.Retryable() {
-		e.applyEvent(timing.Refused{SentAt: sentAt, IsOverloaded: code == protocol.CodeOverloaded}, now)
+// recordRefusal notes the refusal of a request that left at sentAt, and will be repeated.
+func (e *environment) recordRefusal(refusal *Error, sentAt, now time.Time) {
+	isOverloaded := refusal.Reason == protocol.CodeOverloaded
+	e.applyEvent(timing.Refused{SentAt: sentAt, RetryAfter: refusal.RetryAfter(), IsOverloaded: isOverloaded}, now)
+}
+
+// planReplacement returns when a new request may replace one in which the ledger has refused an item with
+// code, for the refusalCount-th time. requestTiming is that of the refused request.
+func (e *environment) planReplacement(code Code, refusalCount int, requestTiming Timing) time.Time {
+	if !code.Retryable() {
+		return requestTiming.DoneAt.Add(drawRetryDelay(refusalBackoff.FindCeiling(refusalCount), 0))
 	}
+	e.recordRefusal(protocol.NewError(code), requestTiming.SentAt, requestTiming.DoneAt)
+	return requestTiming.DoneAt.Add(drawRetryDelay(timing.RequestBackoff.FindCeiling(refusalCount), 0))
 }
 
 // waitUrgently is waitUntil for a caller that needs the service. All pending work is awaited meanwhile.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/viewer/timing"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -91,6 +92,32 @@ func TestRefusedRedemptionIsRepeatedOnceInAPeriod(t *testing.T) {
 	}
 }
 
+func TestRefusedRequestsShareTheirRetries(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		downloader, uploader := f.startClient("downloader"), f.startClient("uploader")
+		// Each abandoned pair leaves one request, and a viewer without a pair awaits its search.
+		var pairs []*testPair
+		for range 8 {
+			pairs = append(pairs, f.startPair(downloader, uploader))
+			pairs[len(pairs)-1].transferChunks(1)
+		}
+		f.Update(func() {
+			f.Intercept = func(protocol.RawMessage) (*Error, bool) { return protocol.NewError(protocol.CodeUnavailable), false }
+		})
+		for _, pair := range pairs {
+			pair.payer.Abandon()
+		}
+		downloader.FindPeers(1)
+		advanceTime(5 * time.Minute)
+		frameCount := downloader.Stats().FramesSent
+		advanceTime(time.Hour)
+		// The mean delay is 34 s.
+		if count := downloader.Stats().FramesSent - frameCount; count > 130 {
+			t.Errorf("%d frames in an hour, expected about 105", count)
+		}
+	})
+}
+
 func TestFlushRepeatsARefusedRedemptionAtOnce(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		uploader := f.startClient("uploader")
@@ -108,9 +135,9 @@ func TestUnansweredRedemptionCausesNoEarlyDial(t *testing.T) {
 		uploader := f.startClient("uploader")
 		f.startPair(f.startClient("downloader"), uploader).transferChunks(10)
 		f.interceptNext(1, protocol.TypePackedRedeem, nil, true)
-		advanceTime(time.Minute + replyTimeout/2)
+		advanceTime(time.Minute + timing.ReplyTimeout/2)
 		testutil.RequireEqual(t, "dial count", f.countDials(), 2)
-		advanceTime(replyTimeout / 2)
+		advanceTime(timing.ReplyTimeout / 2)
 		testutil.RequireEqual(t, "dial count", f.countDials(), 3)
 		testutil.RequireEqual(t, "unredeemed tokens", uploader.Stats().UnredeemedTokens, 0)
 	})

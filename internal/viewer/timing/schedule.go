@@ -37,8 +37,12 @@ type Schedule struct {
 	// periodicAt is when the periodic frame is due. It is zero before the first frame.
 	periodicAt time.Time
 	retries    retryState
-	// reconnectAt is the earliest dial for background work.
-	reconnectAt time.Time
+	// dials describes the dials of a viewer without a connection, and speculativeDials those beside a failing one.
+	dials, speculativeDials dialHistory
+	// reconnectAt is the earliest dial for background work, and disconnectedUntil that for any work.
+	reconnectAt, disconnectedUntil time.Time
+	// probeAt is zero unless a late reply has paused the speculative dials, and no request has left since.
+	probeAt time.Time
 	// pairingAt ends the delay that the reply to the last join has named.
 	pairingAt time.Time
 }
@@ -73,9 +77,9 @@ func (e PeriodShortened) apply(s Schedule, _ time.Time) Schedule {
 // PeriodicAt returns when deferred work forces a frame. It is zero before the first frame.
 func (s *Schedule) PeriodicAt() time.Time { return s.periodicAt }
 
-// drawDelay returns a uniform delay from minimum to maximum.
-func (s *Schedule) drawDelay(minimum, maximum time.Duration) time.Duration {
-	return minimum + time.Duration(s.random.Uint64()%uint64(maximum-minimum+1))
+// drawJitter returns a delay from a quarter of ceiling to all of it.
+func (s *Schedule) drawJitter(ceiling time.Duration) time.Duration {
+	return DrawJitteredDelay(&s.random, ceiling, 0)
 }
 
 // FindEarliest returns the earliest of deadlines. Zero stands for no deadline.

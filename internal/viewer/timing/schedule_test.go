@@ -92,21 +92,10 @@ func TestRetry(t *testing.T) {
 		{"shared frame postpones nothing", []step{overloaded(0), overloaded(20)}, findRetry(22, Background), 28.5, 56},
 		{"forced retry is spread again", []step{overloaded(0), unavailable(56)}, findRetry(58, Background), 84.5, 112},
 		{"later series starts promptly", []step{overloaded(0), unavailable(100)}, findRetry(102, Background), 102, 102},
+		{"awaited retries back off together", []step{unavailable(0), unavailable(2), unavailable(2)}, findRetry(3, Awaited), 3.125, 3.5},
+		{"awaited retries slow down in an outage", []step{unavailable(0), unavailable(60), unavailable(120)}, findRetry(121, Awaited), 128.5, 151},
+		{"restart ends the wait", []step{overloaded(0), {2, RetriesRestarted{}}}, findRetry(2, Background), 2, 2},
 		{"gateway's retry time holds", []step{overloaded(0)}, findRetry(90, Background), 90, 90},
-	})
-}
-
-func TestReconnection(t *testing.T) {
-	findDial := func(readySeconds float64, urgency Urgency) func(*Schedule) time.Time {
-		return func(s *Schedule) time.Time { return s.FindDialTime(toTime(readySeconds), urgency) }
-	}
-	lost := step{10, LinkLost{}}
-	runScheduleCases(t, []scheduleCase{
-		{"background work is spread", []step{{0, FrameSent{}}, lost}, findDial(10, Background), 10, 65},
-		{"awaited work dials at once", []step{lost}, findDial(10, Awaited), 10, 10},
-		{"unanswered frame dials at once", []step{{10, LinkLost{HasUnansweredFrame: true}}}, findDial(10, Background), 10, 10},
-		{"back-off holds", []step{lost}, findDial(100, Background), 100, 100},
-		{"application chooses the time", []step{lost, {11, DialRequested{}}}, findDial(12, Background), 12, 12},
 	})
 }
 
