@@ -1,6 +1,10 @@
 package peer
 
-import "time"
+import (
+	"time"
+
+	"github.com/novellastream/chunkpay/protocol"
+)
 
 // Source is the provenance of a chunk.
 type Source uint8
@@ -53,6 +57,8 @@ type Statistics struct {
 	BanCount  int
 	// PeersEnabled is false if the operator has switched peers off for the account.
 	PeersEnabled bool
+	// NAT is the kind that the Peer has last announced.
+	NAT protocol.NATKind
 }
 
 // Statistics returns the current statistics. It also works after Close.
@@ -67,6 +73,7 @@ func (p *Peer) Statistics() Statistics {
 	}
 	statistics.CacheBytes, statistics.PeersEnabled = p.cache.size, p.peersEnabled
 	statistics.MonthlyUploadedBytes = p.uploader.link.Counter.Size()
+	statistics.NAT = p.announcer.announced.Reachability.NAT
 	statistics.BufferedTime = p.cache.measureBufferLocked(time.Now())
 	for id := p.window.cursor; p.window.contains(id); id.Index++ {
 		if entry := p.cache.find(id); entry != nil && entry.unread {

@@ -10,7 +10,7 @@ set -eu
 cd "$(dirname "$0")/../web"
 
 # Qt WebEngine is Chromium 87, as in a TV. WebKitGTK needs a display, and GStreamer for H.264.
-packages="ffmpeg chromium firefox-esr nginx-light iproute2 python3-pyqt5.qtwebengine
+packages="ffmpeg chromium firefox-esr nginx-light iproute2 nftables curl python3-pyqt5.qtwebengine
 	webkit2gtk-driver xvfb xauth gstreamer1.0-libav gstreamer1.0-plugins-good gstreamer1.0-plugins-bad"
 command -v javac >/dev/null || packages="$packages default-jdk-headless"
 

@@ -85,6 +85,8 @@ export function describeStatus(observed: Observations): Status {
     return describeFault("peers disabled", observed.isFrozen === false ? "The operator has switched peers off." : "");
   if (errorCodes.has("webrtc_unavailable") && statistics.pairCount === 0)
     return describeFault("WebRTC blocked", "This browser cannot connect to other viewers.");
+  if (errorCodes.has("stun_unreachable") && statistics.pairCount === 0)
+    return describeFault("UDP blocked", "No STUN server answers, so only viewers on this network can connect.");
   if (balance && balance.debt > 0) {
     return describeFault("account in debt", "Peers cannot be paid until the debt is repaid. Uploading still earns.");
   }
@@ -118,6 +120,8 @@ const NOTICES: Partial<Record<string, string>> = {
   unsupported_version: "This title was published by a later version of chunkpay. Update the player.",
   wasm_unavailable: "The peer module did not load, so the video plays from the origin. Reload to try again.",
   webrtc_unavailable: "This browser cannot connect to peers, so the video plays from the origin.",
+  stun_unreachable: "This network may block connections to peers, so the video plays from the origin.",
+  turn_unreachable: "The relay server does not answer, so fewer peers can connect.",
   wallet_unavailable: "This browser cannot store a wallet. If it crashes, up to a minute of earnings is lost.",
   unauthenticated: "The gateway refused this account's login, so the video plays from the origin.",
   expired: "Some earnings may have expired, because this browser did not reach the service in time.",

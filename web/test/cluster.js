@@ -55,8 +55,11 @@ async function stopProcess(child, signal = "SIGINT") {
 export class Cluster {
   #children = [];
 
-  /** Starts a cluster with the title "sample", whose 720p rendition is premium. */
-  static async start() {
+  /**
+   * Starts a cluster with the title "sample", whose 720p rendition is premium. It is on loopback, unless `serviceHost`
+   * names this host in a network of its own, where it has the fixed ports of `chunkpay init`.
+   */
+  static async start(serviceHost) {
     const cluster = new Cluster();
     await Promise.all([
       makeSampleTitle(),
@@ -64,7 +67,11 @@ export class Cluster {
     ]);
     cluster.directory = await mkdtemp(join(tmpdir(), "chunkpay-web-"));
     try {
-      const lines = cluster.#spawn("up").lines;
+      if (serviceHost) {
+        const flags = ["--gateways", serviceHost, "--origin", `${serviceHost}:7080`, "--listen-host", "::"];
+        await runProgram(EXECUTABLE, ["init", "--dir", cluster.directory, "--shards", "4", ...flags]);
+      }
+      const lines = cluster.#spawn(["up"]).lines;
       await waitUntil("the cluster is ready", () => lines.some((line) => line.includes("is ready")));
       cluster.originUrl = lines.join("\n").match(/http:\S+/)[0];
       const gateways = lines.filter((line) => line.startsWith("gateway")).map((line) => line.split(/\s+/));
@@ -142,8 +149,13 @@ export class Cluster {
     return this.watchTitle("sample", account, ...flags);
   }
 
-  async watchTitle(title, account, ...flags) {
-    const { child, lines } = this.#spawn("watch", title, "--account", account, "--loopback-peers", "--json", ...flags);
+  watchTitle(title, account, ...flags) {
+    return this.startWatch([], title, account, "--loopback-peers", ...flags);
+  }
+
+  /** Starts `chunkpay watch` through the command `prefix`, which may enter another network namespace. */
+  async startWatch(prefix, title, account, ...flags) {
+    const { child, lines } = this.#spawn(["watch", title, "--account", account, "--json", ...flags], prefix);
     const getStatus = () => JSON.parse(lines.at(-1) ?? "{}");
     await waitUntil(`${account} is connected`, () => getStatus().connected);
     return {
@@ -158,8 +170,9 @@ export class Cluster {
     };
   }
 
-  #spawn(...commandArguments) {
-    const child = spawn(EXECUTABLE, [...commandArguments, "--dir", this.directory], {
+  #spawn(commandArguments, prefix = []) {
+    const [program, ...programArguments] = [...prefix, EXECUTABLE, ...commandArguments, "--dir", this.directory];
+    const child = spawn(program, programArguments, {
       cwd: join(WEB_DIRECTORY, ".."),
       stdio: ["ignore", "pipe", "inherit"],
     });

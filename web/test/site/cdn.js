@@ -8,9 +8,9 @@ import { setTimeout as sleep } from "node:timers/promises";
 const PIECE_BYTES = 16 * 1024;
 const CONTENT_TYPES = { ".m3u8": "application/vnd.apple.mpegurl", ".mpd": "application/dash+xml" };
 
-export async function listen(server) {
-  await once(server.listen(0, "127.0.0.1"), "listening");
-  return `http://127.0.0.1:${server.address().port}`;
+export async function listen(server, host = "127.0.0.1") {
+  await once(server.listen({ port: 0, host: host === "127.0.0.1" ? host : "::" }), "listening");
+  return `http://${host}:${server.address().port}`;
 }
 
 export function stopServer(server) {
@@ -35,9 +35,9 @@ export class Cdn {
   #linkFreeAt = 0;
 
   /** Serves the files of `directory`. */
-  static async start(directory) {
+  static async start(directory, host) {
     const cdn = Object.assign(new Cdn(), { directory });
-    cdn.url = await listen(cdn.#server);
+    cdn.url = await listen(cdn.#server, host);
     return cdn;
   }
 

@@ -28,12 +28,13 @@ export class Site {
   );
   #viewers = [];
 
-  static async start() {
-    const site = new Site();
+  /** `serviceHost` is as for `Cluster.start`. */
+  static async start(serviceHost) {
+    const site = Object.assign(new Site(), { serviceHost });
     const entryPoints = [join(import.meta.dirname, "page.js")];
     site.script = (await build({ entryPoints, target: "chrome69", bundle: true, write: false })).outputFiles[0].text;
-    site.cluster = await Cluster.start();
-    site.url = await listen(site.#server);
+    site.cluster = await Cluster.start(serviceHost);
+    site.url = await listen(site.#server, serviceHost);
     return site;
   }
 
@@ -52,7 +53,7 @@ export class Site {
     const viewer = new Viewer();
     const id = this.#viewers.push(viewer) - 1;
     const account = `${player}-${format}-${id}`;
-    const cdn = await Cdn.start(cluster.resolveOriginPath());
+    const cdn = await Cdn.start(cluster.resolveOriginPath(), this.serviceHost);
     if (isFunded) await cluster.grantAllowance(account);
     const { token } = await cluster.run("login-token", account);
     const url = `${cdn.url}/${title}/${ENTRIES[format]}`;
