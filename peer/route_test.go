@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 	"github.com/novellastream/chunkpay/test/fakeservice"
@@ -245,4 +246,14 @@ func TestNeighbourIntroducesOnlyUploadersThatCanConnect(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSeederLearnsThatItsNetworkForbidsUploads(t *testing.T) {
+	runSwarm(t, func(t *testing.T, s *swarm) {
+		for policy, isAllowed := range map[protocol.NetworkPolicy]bool{protocol.PolicyRequire: true, protocol.PolicyDownloadOnly: false} {
+			s.setNetwork(policy.String(), 1, policy)
+			err := s.startViewer(policy.String(), Config{}).WaitForTicket(t.Context(), manifest.ChunkID{})
+			testutil.RequireEqual(t, "WaitForTicket succeeds under "+policy.String(), err == nil, isAllowed)
+		}
+	})
 }

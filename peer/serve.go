@@ -80,14 +80,18 @@ func (p *Peer) Prefetch(ctx context.Context, id manifest.ChunkID) error {
 
 // WaitForTicket announces the range at id, and waits until a gateway has confirmed that the login
 // may have the title. A Peer without a gateway returns at once.
+// It fails if the ticket shows that the Peer may not upload from its network.
 func (p *Peer) WaitForTicket(ctx context.Context, id manifest.ChunkID) error {
 	if p.client == nil {
 		return nil
 	}
 	for p.ServeFrom(id); ; {
 		p.mutex.Lock()
-		hasTicket := p.hasTicketLocked(time.Now())
+		hasTicket, policy := p.hasTicketLocked(time.Now()), p.credentials.getLocality().Policy
 		p.mutex.Unlock()
+		if hasTicket && !policy.AllowsUpload() {
+			return fmt.Errorf("the policy of the device's network is %v, which forbids uploads", policy)
+		}
 		if hasTicket {
 			return nil
 		}

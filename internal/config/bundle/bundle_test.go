@@ -78,6 +78,14 @@ func TestEachRoleGetsOnlyItsOwnFiles(t *testing.T) {
 	}
 }
 
+func TestGatewayGetsTheNetworkFilesOfTheClusterDirectory(t *testing.T) {
+	cluster, directory := createCluster(t), t.TempDir()
+	cluster.Gateway.NetworkList, cluster.Gateway.NetworkDatabases = "networks.csv", []string{filepath.Join(t.TempDir(), "absent.mmdb")}
+	testutil.RequireNoError(t, os.WriteFile(cluster.ResolvePath("networks.csv"), []byte("prefix,policy\n"), 0o600))
+	testutil.RequireNoError(t, installBundle(writeBundle(t, cluster, "gateway"), directory))
+	testutil.RequireEqual(t, "the list", string(testutil.Must(os.ReadFile(filepath.Join(directory, "networks.csv")))), "prefix,policy\n")
+}
+
 func TestPublicRolesStayApartFromPrivilegedKeys(t *testing.T) {
 	cluster, brokerDirectory, gatewayDirectory := createCluster(t), t.TempDir(), t.TempDir()
 	testutil.RequireNoError(t, installBundle(writeBundle(t, cluster, "broker-1"), brokerDirectory))

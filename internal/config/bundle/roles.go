@@ -43,8 +43,10 @@ func listPatterns(cluster *config.Cluster, node config.Identity) []string {
 	case config.RoleBroker:
 		return append(patterns, ownKey+".key", ownKey+".crt", "keys/ledger-*.key", "keys/account.key", "keys/admin.jwks")
 	case config.RoleGateway:
-		if keySet := cluster.Login.JWKS; filepath.IsLocal(keySet) && !strings.HasPrefix(keySet, "https://") {
-			patterns = append(patterns, path.Clean(filepath.ToSlash(keySet)))
+		for _, name := range append([]string{cluster.Login.JWKS, cluster.Gateway.NetworkList}, cluster.Gateway.NetworkDatabases...) {
+			if filepath.IsLocal(name) && !strings.HasPrefix(name, "https://") {
+				patterns = append(patterns, path.Clean(filepath.ToSlash(name)))
+			}
 		}
 		return append(patterns, ownKey+".key", ownKey+".crt", "keys/public.key", "keys/public.crt", "keys/account.key", "keys/ticket.key")
 	case config.RoleOrigin:
