@@ -64,6 +64,13 @@ groups:
         annotations:
           summary: The backup is more than 5 s behind the ledger, or is not running.
           runbook: docs/what-do-i-do-when.md#archivebehind
+      - alert: BucketBehind
+        expr: min(chunkpay_bucket_lag_seconds) > 10 or max(chunkpay_bucket_failing) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: The off-site copy is more than 10 s behind the ledger, or its store refuses requests.
+          runbook: docs/what-do-i-do-when.md#bucketbehind
       - alert: HistoryIncomplete
         expr: >-
           sum(chunkpay_archive_damaged_files) > 0 or sum(delta(chunkpay_archive_gaps{kind="history"}[1d])) > 0

@@ -119,6 +119,31 @@ tests:
               runbook: docs/what-do-i-do-when.md#archivebehind
   - interval: 1m
     input_series:
+      - {series: 'chunkpay_bucket_lag_seconds', values: 3x10 60x20}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: BucketBehind}
+      - eval_time: 25m
+        alertname: BucketBehind
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: The off-site copy is more than 10 s behind the ledger, or its store refuses requests.
+              runbook: docs/what-do-i-do-when.md#bucketbehind
+  - interval: 1m
+    input_series:
+      - {series: 'chunkpay_bucket_lag_seconds', values: 3x30}
+      - {series: 'chunkpay_bucket_failing', values: 0x10 1x20}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: BucketBehind}
+      - eval_time: 25m
+        alertname: BucketBehind
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: The off-site copy is more than 10 s behind the ledger, or its store refuses requests.
+              runbook: docs/what-do-i-do-when.md#bucketbehind
+  - interval: 1m
+    input_series:
       - {series: 'chunkpay_archive_lag_seconds', values: 1x10 stale}
     alert_rule_test:
       - {eval_time: 10m, alertname: ArchiveBehind}

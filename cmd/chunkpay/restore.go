@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -93,7 +94,8 @@ func restoreFromBucket(command *cobra.Command, options archive.RestoreOptions) e
 		err = restoreArchive(command, settings, getStagingDirectory(command), options, damage)
 	}
 	if err != nil {
-		return err
+		// No erasure would reach this copy.
+		return errors.Join(err, os.RemoveAll(getStagingDirectory(command)))
 	}
 	return publishDownload(command)
 }

@@ -61,6 +61,7 @@ func TestChart(t *testing.T) {
 		{"pods outlast the caches of their addresses", checkDelays},
 		{"brokers get the zones of their nodes", checkZones},
 		{"a restored disk bypasses the Secret", checkRestore},
+		{"the backup keeps its volume, and needs the recovery key only for a download", checkBackup},
 	} {
 		t.Run(step.name, func(t *testing.T) { step.run(controlPlane{t, directory}) })
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/config/auth"
 	"github.com/novellastream/chunkpay/internal/media/publish/publishtest"
 	"github.com/novellastream/chunkpay/internal/storage/archive"
+	"github.com/novellastream/chunkpay/internal/storage/bucket"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -79,7 +80,12 @@ func TestMonitoringOfARunningCluster(t *testing.T) {
 		testutil.Must(testutil.Must(adminclient.New(settings, "")).SetFrozen(t.Context(), []admin.Freeze{{Account: "viewer"}}))
 		writer := testutil.Must(archive.OpenWriter(t.TempDir(), settings.ID, settings.ShardCount))
 		defer writer.Close()
-		backup := httptest.NewServer(writer.NewMonitoringHandler())
+		// The mirror sends no request here.
+		t.Setenv("AWS_ENDPOINT_URL_S3", "http://127.0.0.1:1")
+		t.Setenv("AWS_ACCESS_KEY_ID", "test")
+		t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
+		mirror := testutil.Must(bucket.NewMirror(writer, testutil.Must(bucket.OpenStore("s3://backups/test")), bucket.WriterKey{}))
+		backup := httptest.NewServer(writer.NewMonitoringHandler(mirror))
 		defer backup.Close()
 		exported := fetchText(backup.Client(), backup.URL+"/metrics")
 		for _, node := range append(settings.Gateways, settings.Brokers...) {

@@ -74,18 +74,23 @@ func (o *offSite) startBackup(directory string) *exec.Cmd {
 	return command
 }
 
+// readBackupMetric returns a metric of the backup at address, which may not be running.
+func readBackupMetric(address, name string) (value float64, isKnown bool) {
+	metrics, _ := testutil.FetchText(nil, "http://"+address+"/metrics") // A failure leaves no value.
+	_, text, _ := strings.Cut(metrics, "\n"+name+" ")
+	_, err := fmt.Sscan(text, &value)
+	return value, err == nil
+}
+
 // waitForBucket waits until the bucket has every write that was acknowledged before the call.
-func (o *offSite) waitForBucket() {
-	o.t.Helper()
-	start := time.Now()
-	o.waitUntil("the bucket is current", func() bool {
-		elapsed, address := time.Since(start), "http://"+o.Config.Monitoring.BackupAddress
-		metrics, _ := testutil.FetchText(nil, address+"/metrics") // The backup may be starting.
-		_, value, _ := strings.Cut(metrics, "\nchunkpay_bucket_lag_seconds ")
-		var lagSeconds float64
-		_, parseErr := fmt.Sscan(value, &lagSeconds)
-		readiness, _ := testutil.FetchText(nil, address+"/readyz")
-		return parseErr == nil && lagSeconds < elapsed.Seconds() && readiness == "ok\n"
+func (h *harness) waitForBucket() {
+	h.t.Helper()
+	start, address := time.Now(), h.Config.Monitoring.BackupAddress
+	testutil.WaitUntil(h.t, testTimeout, "the bucket is current", func() bool {
+		elapsed := time.Since(start)
+		lagSeconds, isKnown := readBackupMetric(address, "chunkpay_bucket_lag_seconds")
+		readiness, _ := testutil.FetchText(nil, "http://"+address+"/readyz") // A failure leaves no text.
+		return isKnown && lagSeconds < elapsed.Seconds() && readiness == "ok\n"
 	})
 }
 
@@ -98,18 +103,17 @@ func (o *offSite) destroyHosts() {
 	}
 }
 
-// requireNoClearText looks for texts, and for each line of each key file, in every object.
-func (o *offSite) requireNoClearText(texts ...string) {
-	keyFiles := os.DirFS(string(o.Config.KeyFiles()))
+// requireNoClearText looks for texts, and for each line of each key file of settings, in every object below prefix.
+func requireNoClearText(t *testing.T, server *s3server.Server, prefix string, settings *config.Cluster, texts ...string) {
+	keyFiles := os.DirFS(string(settings.KeyFiles()))
 	for _, name := range testutil.Must(fs.Glob(keyFiles, "*.key")) {
-		texts = append(texts, slices.DeleteFunc(strings.Fields(string(testutil.Must(fs.ReadFile(keyFiles, name)))), func(field string) bool {
-			return len(field) < 20
-		})...)
+		fields := strings.Fields(string(testutil.Must(fs.ReadFile(keyFiles, name))))
+		texts = append(texts, slices.DeleteFunc(fields, func(field string) bool { return len(field) < 20 })...)
 	}
-	for key, content := range o.server.ReadObjects(o.t, o.prefix) {
+	for key, content := range server.ReadObjects(t, prefix) {
 		for _, text := range texts {
 			if bytes.Contains(content, []byte(text)) || strings.Contains(key, text) {
-				o.t.Errorf("%s has %q in clear text", key, text)
+				t.Errorf("%s has %q in clear text", key, text)
 			}
 		}
 	}
@@ -168,7 +172,7 @@ func checkLossOfEveryHost(o *offSite) {
 	o.waitForBucket()
 	testutil.RequireNoError(t, backup.Process.Kill())
 	_ = backup.Wait() // It reports the signal.
-	o.requireNoClearText(payer.subject, payee.subject, depositor)
+	requireNoClearText(t, o.server, o.prefix, o.Config, payer.subject, payee.subject, depositor)
 	o.destroyHosts()
 
 	objects := o.server.ReadObjects(t, o.prefix)

@@ -3,7 +3,6 @@ package process_test
 import (
 	"context"
 	"crypto/rand"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -14,7 +13,6 @@ import (
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/payword"
-	"github.com/novellastream/chunkpay/protocol"
 )
 
 // sentWrite is a deposit, or the redemption of one token.
@@ -56,18 +54,7 @@ func (p *production) restoreUnderPayments(steps []string) {
 		})
 	})
 	traffic.Go(func() {
-		payments = sendWrites(ctx, func(*sentWrite) bool {
-			var started protocol.SessionStarted
-			if payer.Call(ctx, &protocol.StartSession{}, &started) != nil {
-				return false
-			}
-			chain := buildChain(started.Session, 1, payee.Handle(), 4)
-			if chain.requestCommitment(ctx, payer) != nil {
-				return false
-			}
-			var redeemed protocol.Redeemed
-			return payee.Call(ctx, chain.buildRedeem(1, true), &redeemed) == nil && redeemed.Results[0].Code == protocol.CodeOK
-		})
+		payments = sendWrites(ctx, func(*sentWrite) bool { return payOneToken(ctx, payer, payee) })
 	})
 	p.waitUntil("the archive has payments", func() bool { return p.readBalance(payee).Cash >= 40*earning })
 	output := p.runScript(steps[:3]...)
@@ -80,7 +67,7 @@ func (p *production) restoreUnderPayments(steps []string) {
 	stop()
 	traffic.Wait()
 
-	cutoff := testutil.Must(time.Parse(time.RFC3339Nano, regexp.MustCompile(`acknowledged after (\S+) may be lost`).FindStringSubmatch(output)[1]))
+	cutoff := parseCutoff(output)
 	mustSurvive := func(write sentWrite) bool {
 		return !write.acknowledgedAt.IsZero() && (write.acknowledgedAt.Before(cutoff) || write.sentAt.After(restoredAt))
 	}

@@ -44,7 +44,7 @@ type production struct {
 	deposited     map[string]int64
 }
 
-func startProduction(t *testing.T) *production {
+func startProduction(t *testing.T, changes ...func(*config.Cluster)) *production {
 	ports := new(cluster.Cluster)
 	t.Cleanup(func() { testutil.RequireNoError(t, ports.Stop()) })
 	addresses := testutil.Must(ports.ReserveAddresses(12))
@@ -56,6 +56,9 @@ func startProduction(t *testing.T) *production {
 	for id := uint16(1); id <= 4; id++ {
 		settings.Brokers = append(settings.Brokers, config.Node{ID: id, Address: addresses[2*id-2], AdminAddress: addresses[2*id-1]})
 		commands[fmt.Sprint("db", id)] = fmt.Sprint("broker --id ", id)
+	}
+	for _, change := range changes {
+		change(settings)
 	}
 	p := &production{localHosts: startLocalHosts(t, commands), deposited: map[string]int64{}}
 	testutil.RequireNoError(t, cluster.Initialize(settings, p.getPath("prod")))

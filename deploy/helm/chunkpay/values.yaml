@@ -40,3 +40,19 @@ stun:
     # These are stun.ports of chunkpay.toml.
     ports: [7400, 7401]
     annotations: {}
+
+backup:
+  # The bucket, as s3://BUCKET/PREFIX. Without one, the chart has no backup. docs/off-site-backup.md has the steps.
+  bucket: ""
+  # The Secret has the one key "backup".
+  secret: chunkpay-backup
+  # This Secret has CHUNKPAY_ADMIN_TOKEN and the AWS_* variables.
+  environmentSecret: chunkpay-backup-environment
+  # If true, no pod runs, and the working copy stays on its volume.
+  stopped: false
+  # If set, the pod first downloads its working copy, with the key "recovery.key" of this Secret.
+  recoverySecret: ""
+  storage: 500Gi
+  storageClassName: ""
+  resources:
+    requests: {cpu: "2", memory: 16Gi}

@@ -40,7 +40,7 @@ func Download(ctx context.Context, store Store, key RecoveryKey, directory strin
 	if err != nil {
 		return nil, err
 	} else if len(sequences) == 0 {
-		return nil, fmt.Errorf("%s has no index, so no backup into it has finished", store.FormatURL(""))
+		return nil, fmt.Errorf("%s is missing: the prefix is wrong, no backup into it has finished, or its index is deleted", store.FormatURL(indexPrefix))
 	}
 	for {
 		d.damage = nil
