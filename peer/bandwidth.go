@@ -121,9 +121,18 @@ func (b *bandwidthEstimator) recordPeerBytes(byteCount int, now time.Time) {
 	}
 }
 
-// recordLoad adds a response of the origin that has ended at now, and returns its share of the bytes
+// originLoad is a response of the origin.
+type originLoad struct {
+	byteCount int
+	duration  time.Duration
+	// isOneOfMany marks a load of one chunk beside others, which only together show the rate.
+	isOneOfMany bool
+}
+
+// recordLoad adds a load that has ended at now, and returns its share of the bytes
 // that the downlink has carried meanwhile.
-func (b *bandwidthEstimator) recordLoad(byteCount int, duration time.Duration, now time.Time) (share float64) {
+func (b *bandwidthEstimator) recordLoad(load originLoad, now time.Time) (share float64) {
+	byteCount, duration := load.byteCount, load.duration
 	if byteCount <= maxLatencySampleSize {
 		b.latencies = append(b.latencies[max(len(b.latencies)+1-latencySampleCount, 0):], duration)
 	}
@@ -140,7 +149,7 @@ func (b *bandwidthEstimator) recordLoad(byteCount int, duration time.Duration, n
 	switch {
 	case ratio > jumpFactor, ratio < fallFactor && probeSize > 0 && isReliable:
 		b.meanBytes, b.meanSeconds = linkBytes, now.Sub(start).Seconds()
-	case ratio > 1 || probeSize == 0 || isReliable:
+	case ratio > 1 || isReliable || load.isOneOfMany:
 		weight := math.Exp2(-newBytes / sampleHalfLife)
 		b.meanBytes, b.meanSeconds = weight*b.meanBytes+newBytes, weight*b.meanSeconds+newTime.Seconds()
 	}

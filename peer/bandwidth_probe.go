@@ -18,7 +18,7 @@ const minPaceFactor = 1.5
 func (p *Peer) RecordOriginLoad(byteCount int, duration time.Duration) (estimate Bandwidth, share float64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	share = p.origin.bandwidth.recordLoad(byteCount, duration, time.Now())
+	share = p.origin.bandwidth.recordLoad(originLoad{byteCount: byteCount, duration: duration}, time.Now())
 	return p.origin.bandwidth.getEstimate(), share
 }
 

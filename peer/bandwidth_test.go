@@ -41,7 +41,7 @@ func computeTransferTime(size int, megabitRate float64) time.Duration {
 func (d *testDownlink) loadFromOrigin(size int) {
 	duration := testLatency + computeTransferTime(size, d.originRate)
 	d.now = d.now.Add(duration)
-	d.recordLoad(size, duration, d.now)
+	d.recordLoad(originLoad{byteCount: size, duration: duration}, d.now)
 }
 
 func (d *testDownlink) receiveFromPeers(size int) {
@@ -115,10 +115,13 @@ func TestProbesOfASteadyLinkAreRare(t *testing.T) {
 	}
 }
 
-func TestSlowSmallProbeDoesNotLowerTheEstimate(t *testing.T) {
+func TestSlowSmallLoadDoesNotLowerTheEstimate(t *testing.T) {
 	link := newTestDownlink(12, 10)
 	link.originRate = 6 // The sender's window opens too late for one chunk.
 	link.playFromPeers(10 * time.Minute)
+	for range 10 {
+		link.loadFromOrigin(manifest.ChunkSize) // It completes a segment.
+	}
 	link.requireEstimate(t, 12)
 }
 
@@ -138,7 +141,8 @@ func TestEstimateIncludesThePeersShareOfTheDownlink(t *testing.T) {
 		startedAt := link.now
 		link.now = link.now.Add(testLatency)
 		link.receiveFromPeers(segmentSize)
-		if share := link.recordLoad(segmentSize, link.now.Sub(startedAt), link.now); math.Abs(share-0.5) > 0.02 {
+		load := originLoad{byteCount: segmentSize, duration: link.now.Sub(startedAt)}
+		if share := link.recordLoad(load, link.now); math.Abs(share-0.5) > 0.02 {
 			t.Fatalf("the origin's share is %.2f, expected 0.5", share)
 		}
 	}
@@ -151,7 +155,7 @@ func TestConcurrentLoadsAddUp(t *testing.T) {
 	for range 10 {
 		link.now = link.now.Add(segmentDuration)
 		for range maxOriginPrefetches {
-			link.recordLoad(manifest.ChunkSize, duration, link.now)
+			link.recordLoad(originLoad{manifest.ChunkSize, duration, true}, link.now)
 		}
 	}
 	if rate := link.getEstimate().BytesPerSecond / bytesPerMegabit; rate < 8 || rate > 9.5 {

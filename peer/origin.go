@@ -105,9 +105,9 @@ func (o *originFetcher) runFetch(ctx context.Context, chunk *manifest.Chunk) {
 	startedAt := time.Now()
 	data, err := o.fetchWithRetries(ctx, chunk, buffer.getData(chunk.Size))
 	if err == nil {
-		duration := time.Since(startedAt)
+		load := originLoad{byteCount: len(data), duration: time.Since(startedAt), isOneOfMany: true}
 		o.storeChunk(chunk.ID, data, SourceOrigin, func(now time.Time) {
-			o.bandwidth.recordLoad(len(data), duration, now)
+			o.bandwidth.recordLoad(load, now)
 			delete(o.fetches, chunk.ID)
 			o.env.statistics.OriginBytes += int64(len(data))
 		})
