@@ -41,7 +41,9 @@ type nonpayment struct {
 	payer payword.AccountID
 	// newPayerBytes is the unpaid amount if the payer never paid, else 0.
 	newPayerBytes int64
-	at            time.Time
+	// hasPaid is set if the payer had paid for Policy.WindowGrowthTokens chunks on the pair.
+	hasPaid bool
+	at      time.Time
 }
 
 // Handle returns the handle under which payers should open chains. Its account
@@ -171,8 +173,19 @@ func (e *earner) expireNonpayments(now time.Time) {
 	}
 }
 
-func (e *earner) hasNonpayment(payer payword.AccountID) bool {
-	return slices.ContainsFunc(e.nonpayments, func(entry nonpayment) bool { return entry.payer == payer })
+// isInDefault reports whether payer gets no chunk. A change of network breaks an honest payer's pair while chunks
+// are in transit, so one nonpayment is excused if the payer had been paying.
+func (e *earner) isInDefault(payer payword.AccountID) bool {
+	count := 0
+	for _, entry := range e.nonpayments {
+		if entry.payer != payer {
+			continue
+		}
+		if count++; count > 1 || !entry.hasPaid {
+			return true
+		}
+	}
+	return false
 }
 
 // countNewPayerBytes returns the unpaid bytes of all payers that have never paid.

@@ -121,7 +121,7 @@ func (p *Payee) Reserve(byteCount int) error {
 	switch {
 	case p.closed || e.env.isStopped():
 		return ErrClosed
-	case e.hasNonpayment(p.payer):
+	case e.isInDefault(p.payer):
 		return ErrPayerInDefault
 	case owedCount > p.countFundedTokens(now):
 		return ErrUnfunded
@@ -244,7 +244,8 @@ func (p *Payee) close(now time.Time) {
 		}
 	}
 	if p.closed = true; isOwed {
-		e.recordNonpayment(nonpayment{payer: p.payer, newPayerBytes: p.countNewPayerBytes(), at: now})
+		hasPaid := p.paidTokenCount >= e.env.config.Policy.WindowGrowthTokens
+		e.recordNonpayment(nonpayment{payer: p.payer, newPayerBytes: p.countNewPayerBytes(), hasPaid: hasPaid, at: now})
 		e.brokenPayees, p.closedAt = append(e.brokenPayees, p), now
 	} else {
 		p.chains = nil

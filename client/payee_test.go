@@ -176,6 +176,23 @@ func TestNewPayersShareOneLimit(t *testing.T) {
 	})
 }
 
+func TestOneBrokenPairOfAPayingAccountIsExcused(t *testing.T) {
+	for paidCount, expectedPairCount := range map[int]int{7: 1, 8: 2} {
+		t.Run(fmt.Sprint(paidCount), func(t *testing.T) {
+			runSimulated(t, func(t *testing.T, f *fixture) {
+				downloader, uploader := f.startClient("downloader"), f.startClient("uploader")
+				for range expectedPairCount {
+					pair := f.startPair(downloader, uploader)
+					pair.transferChunks(paidCount)
+					testutil.RequireNoError(t, pair.payee.Reserve(chunkSize))
+					pair.payee.Close()
+				}
+				requireError(t, f.startPair(downloader, uploader).payee.Reserve(chunkSize), ErrPayerInDefault)
+			})
+		})
+	}
+}
+
 func TestUnredeemedTokensSuspendThePayer(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		downloader, uploader := f.startClient("downloader", withPolicy(Policy{ChainLength: 4096})), f.startClient("uploader")

@@ -110,18 +110,18 @@ func (p *Peer) acceptOfferLocked(offer *peerwire.Offer, account payword.AccountI
 
 // checkOfferLocked returns the reason why account may not have the pair that offer asks for, if any.
 func (p *Peer) checkOfferLocked(offer *peerwire.Offer, account payword.AccountID, now time.Time) error {
+	// The ticket authenticates account, so it is checked before the offer may end any pair.
+	if err := p.credentials.checkTicketLocked(&offer.Ticket, account, offer.Track, now); err != nil {
+		return err
+	}
 	// One pair that is ending is allowed, as after a seek. More would hold the slots of other accounts.
 	ownSinks := slices.DeleteFunc(slices.Concat(p.uploader.sinks, p.uploader.standbySinks), func(s *sink) bool { return s.account != account })
-	// A downloader that has changed its network cannot end its old pair.
-	ownSinks = slices.DeleteFunc(ownSinks, func(s *sink) bool { return s.endIfSilentLocked(now) })
+	ownSinks = slices.DeleteFunc(ownSinks, func(s *sink) bool { return s.endIfAbandonedLocked(now) })
 	switch {
 	case p.exclusions.isBanned(account, now):
 		return fmt.Errorf("account %v is banned", account)
 	case len(ownSinks) > 1 || len(ownSinks) == 1 && ownSinks[0].state != pairDraining:
 		return fmt.Errorf("account %v already has a pair with this peer", account)
-	}
-	if err := p.credentials.checkTicketLocked(&offer.Ticket, account, offer.Track, now); err != nil {
-		return err
 	}
 	own := p.credentials.getLocality()
 	if err := checkPolicies(own, &offer.Ticket.Locality); err != nil {

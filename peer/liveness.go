@@ -93,12 +93,13 @@ func (r *pair) isSilentLocked(now time.Time) bool {
 	return now.Sub(r.getHeardAtLocked()) >= silenceThreshold
 }
 
-// endIfSilentLocked reports whether the pair is connected and silent, and if so ends it.
-func (r *pair) endIfSilentLocked(now time.Time) (isEnded bool) {
-	if isEnded = r.isConnected() && r.isSilentLocked(now); isEnded {
-		r.cancel(errSilent)
+// endIfAbandonedLocked follows a new offer of the sink's account. A downloader that has changed its network can neither
+// end its old pair nor complete its old offer, so such a sink ends here.
+func (s *sink) endIfAbandonedLocked(now time.Time) (isEnded bool) {
+	if s.state == pairConnecting || s.isConnected() && s.isSilentLocked(now) {
+		s.cancel(errSilent)
 	}
-	return isEnded
+	return s.ctx.Err() != nil
 }
 
 // detectSleepLocked precedes the timeouts of each tick, which after a sleep would all blame the remote viewers.
@@ -175,6 +176,9 @@ func (p *Peer) checkGatewayLocked(silentSince, now time.Time) {
 			return
 		}
 		silentPairs := slices.DeleteFunc(p.listConnectedPairsLocked(), func(r *pair) bool { return !r.isSilentLocked(answeredAt) })
+		if m.recoveredAt.After(now) && len(silentPairs) == 0 {
+			return // The app or the clock has reported the fault first.
+		}
 		if !hasReconnected && p.settings.UploadBitsPerSecond > 0 && answeredAt.Sub(silentSince) >= silentPairTimeout {
 			p.client.HandleNetworkChange() // Its downloaders have ended their pairs, and wait for a new address.
 		}
