@@ -1,5 +1,5 @@
 # From the repository root: docker build -f deploy/Dockerfile -t chunkpay .
-# Mount a volume at /cluster, fill it with the command `join`, and then run `broker` or `gateway`.
+# Mount a volume at /cluster, fill it with the command `join`, and then run `broker`, `gateway` or `stun`.
 FROM golang:1.26 AS build
 WORKDIR /source
 COPY go.mod go.sum ./

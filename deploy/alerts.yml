@@ -2,11 +2,11 @@ groups:
   - name: chunkpay
     rules:
       - alert: NodeDown
-        expr: up{job="chunkpay"} == 0
+        expr: up{job=~"chunkpay|chunkpay-stun"} == 0
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: A broker or gateway does not answer.
+          summary: A broker, a gateway or a STUN server does not answer.
           runbook: docs/what-do-i-do-when.md#nodedown
       - alert: ShardUnserved
         expr: min(chunkpay_broker_unserved_shards) > 0 or max(chunkpay_replica_writes_stopped) > 0 or absent(chunkpay_broker_unserved_shards)

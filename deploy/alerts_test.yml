@@ -12,7 +12,7 @@ tests:
         exp_alerts:
           - exp_labels: {job: chunkpay, severity: warning}
             exp_annotations:
-              summary: A broker or gateway does not answer.
+              summary: A broker, a gateway or a STUN server does not answer.
               runbook: docs/what-do-i-do-when.md#nodedown
   - interval: 1m
     input_series:

@@ -24,3 +24,8 @@ scrape_configs:
     static_configs:
       # The --metrics address of `chunkpay backup --follow`.
       - targets: ["127.0.0.1:7301"]
+  - job_name: chunkpay-stun
+    scrape_interval: 15s
+    static_configs:
+      # The --metrics address of each `chunkpay stun`, which its systemd unit sets to port 7402.
+      - targets: ["127.0.0.1:7402"]

@@ -8,7 +8,7 @@ set -euo pipefail
 
 binary=$(realpath "$1")
 recipe=$(awk '/^## / && section++ {exit} /^ *```/ {inside = !inside; next} inside' "$(dirname "$0")/../docs/deployment.md")
-readonly hosts=(operator vault db{1..4} edge{1..8}) switch=chunkpay-switch-$$
+readonly hosts=(operator vault db{1..4} edge{1..8} stun{1..2}) switch=chunkpay-switch-$$
 REHEARSAL=$(mktemp -d)
 export REHEARSAL
 chmod 755 "$REHEARSAL"

@@ -14,6 +14,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
+	"github.com/novellastream/chunkpay/internal/config"
 )
 
 const (
@@ -59,6 +60,7 @@ func TestChart(t *testing.T) {
 	}{
 		{"an upgrade never stops a second broker", checkBrokerUpgrade},
 		{"pods outlast the caches of their addresses", checkDelays},
+		{"the STUN service keeps the viewers' addresses on two ports", checkSTUN},
 		{"brokers get the zones of their nodes", checkZones},
 		{"a restored disk bypasses the Secret", checkRestore},
 		{"the backup keeps its volume, and needs the recovery key only for a download", checkBackup},
@@ -108,6 +110,13 @@ func checkDelays(c controlPlane) {
 	if grace := c.readSeconds("deployment/pay-gateway", ".spec.template.spec.terminationGracePeriodSeconds"); delay <= balancerCheckSeconds || grace <= delay+drainSeconds {
 		c.Errorf("a gateway gets SIGTERM after %d s and SIGKILL after %d s, expected more than %d s and a further %d s", delay, grace, balancerCheckSeconds, drainSeconds)
 	}
+}
+
+func checkSTUN(c controlPlane) {
+	testutil.RequireEqual(c, "traffic policy", c.readField("service/pay-stun", ".spec.externalTrafficPolicy"), "Local")
+	testutil.RequireEqual(c, "protocols", c.readField("service/pay-stun", ".spec.ports[*].protocol"), "UDP UDP")
+	defaultPorts := strings.Trim(fmt.Sprint(config.NewSTUN("").Ports), "[]")
+	testutil.RequireEqual(c, "ports, which are those of init", c.readField("service/pay-stun", ".spec.ports[*].port"), defaultPorts)
 }
 
 // checkRestore runs the init container's command on this host, with a bundle that no Secret could hold.

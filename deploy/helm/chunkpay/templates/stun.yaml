@@ -1,4 +1,5 @@
-{{- if .Values.stun.count }}
+{{- /* An upgrade from 0.5.0 with --reuse-values has no such table. */}}
+{{- if and .Values.stun .Values.stun.count }}
 {{- $labels := include "chunkpay.labels" (dict "root" . "role" "stun") }}
 apiVersion: v1
 kind: Service
