@@ -115,8 +115,9 @@ func predictFromSymmetric(receiver NATKind) Connectivity {
 		return ConnectivityLikely
 	case NATPortRestricted, NATSymmetric:
 		return ConnectivityNone
+	default:
+		return ConnectivityUnlikely
 	}
-	return ConnectivityUnlikely
 }
 
 // NeedsOpenUploader reports whether a viewer can connect to no uploaders but open ones.

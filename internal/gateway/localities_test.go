@@ -27,9 +27,7 @@ func (f *serverFixture) arePeersEnabledFor(address string) bool {
 		return socket, err
 	}
 	f.Client = &http.Client{Transport: &http.Transport{TLSClientConfig: f.Tls, DialContext: dial}}
-	viewer := f.JoinSwarm(0, "viewer")
-	defer viewer.Connection.CloseNow()
-	return viewer.Welcome.PeersEnabled
+	return f.JoinSwarm(0, "viewer").Welcome.PeersEnabled
 }
 
 func TestNetworkListAppliesToTheViewersAddress(t *testing.T) {
