@@ -51,7 +51,9 @@ type timeline struct {
 	// followsRollback is true if the timeline repeats entry counts of the previous one within a generation.
 	// Only releases up to 0.5 added such timelines.
 	followsRollback bool
-	// base is the end of the previous timeline, if this one starts with the state that a restore has made of it. No event lies between the two.
+	// startsAtRestore is true if the timeline starts with the state that a restore of this archive has made, so that no entry is missing before it.
+	startsAtRestore bool
+	// base is then the archived state from which the restore has started, unless the restore has added events.
 	base *ledger.Position
 }
 

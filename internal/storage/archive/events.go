@@ -36,6 +36,8 @@ type Event struct {
 	Reason          string           `json:"reason,omitempty"`
 	// HistoryGaps lists the times within an EventGap for which no events follow.
 	HistoryGaps []history.Gap `json:"history_gaps,omitempty"`
+	// DiscardedAfterEntry is set for an EventGap at which a restore has discarded the shard's entries after that count.
+	DiscardedAfterEntry *uint64 `json:"discarded_after_entry,omitempty"`
 	// EntryCount is that of the event's entry, also within a gap. For an EventGap, it is that of the last entry which the
 	// history after the gap shares with the one before. The events of later entries have been discarded.
 	EntryCount uint64 `json:"-"`
@@ -256,6 +258,13 @@ func (r *eventReader) emitGap(before, after *ledger.Snapshot) {
 		startCount, startMillis = r.archive.findStartOfUnread(r.after.Cursor, r.cursor, segments)
 	}
 	event := Event{Shard: r.archive.id, Cursor: r.getEventCursor(), Event: ledger.Event{Kind: EventGap, TimeMillis: after.Time().UnixMilli()}, EntryCount: startCount}
+	lastRead := r.cursorBeforeGap
+	if r.after.isAfter(lastRead) {
+		lastRead = r.after.Cursor
+	}
+	if startCount < lastRead.EntryCount {
+		event.DiscardedAfterEntry = &startCount
+	}
 	for index, segment := range segments {
 		gap, found := history.FindGapBefore(segments, index)
 		if found && segment.Start.EntryCount > startCount && (index == 0 || segments[index-1].End.EntryCount < endCount) {

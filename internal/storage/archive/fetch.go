@@ -239,7 +239,7 @@ func (w *Writer) addTimeline(shard *shardArchive, file snapshotFile) error {
 	if err == nil {
 		err = shard.restored.remove()
 	}
-	if err == nil && file.timeline.base == nil {
+	if err == nil && !file.timeline.startsAtRestore {
 		w.Logger.Warn("archive has a gap in its entries, and continues from a snapshot; statements come from the brokers' history",
 			"shard", shard.id, "after_entry", end.EntryCount, "until_entry", file.Position.EntryCount, "generation", file.Position.Generation)
 	}

@@ -26,6 +26,7 @@ type timelineRecord struct {
 	End             ledger.Position  `json:"end"`
 	Snapshots       []snapshotRecord `json:"snapshots"`
 	FollowsRollback bool             `json:"follows_rollback,omitempty"`
+	StartsAtRestore bool             `json:"starts_at_restore,omitempty"`
 	Base            *ledger.Position `json:"base,omitempty"`
 }
 
@@ -45,7 +46,8 @@ func (s *entryStore) editInventory(edit func()) error {
 	edit()
 	content := inventory{Owner: s.getOwner(), RetainedFrom: s.retainedFrom}
 	for _, t := range s.timelines {
-		record := timelineRecord{Number: t.number, End: t.end, FollowsRollback: t.followsRollback, Base: t.base}
+		record := timelineRecord{Number: t.number, End: t.end, FollowsRollback: t.followsRollback}
+		record.StartsAtRestore, record.Base = t.startsAtRestore, t.base
 		for _, file := range s.snapshots {
 			if file.timeline == t {
 				record.Snapshots = append(record.Snapshots, file.snapshotRecord)
@@ -80,7 +82,8 @@ func (s *entryStore) loadInventory(indexed Cursor) error {
 		if path := t.log.FindContradiction(record.End); path != "" {
 			return s.describeForeignFile(path, "another shard, cluster or restore")
 		}
-		t.end, t.followsRollback, t.base = record.End, record.FollowsRollback, record.Base
+		t.end, t.followsRollback = record.End, record.FollowsRollback
+		t.startsAtRestore, t.base = record.StartsAtRestore, record.Base
 		t.extend(t.log.End())
 		s.timelines = append(s.timelines, t)
 		for _, snapshot := range record.Snapshots {

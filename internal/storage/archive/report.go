@@ -38,7 +38,7 @@ func (a *Archive) ListReports() (reports []ShardReport) {
 		s.entries.mutex.Lock()
 		report.EntryGapCount = int(report.Cursor.Timeline - s.entries.retainedFrom.Timeline)
 		for _, t := range s.entries.timelines {
-			if t.base != nil && t.number > s.entries.retainedFrom.Timeline && t.number <= report.Cursor.Timeline {
+			if t.startsAtRestore && t.number > s.entries.retainedFrom.Timeline && t.number <= report.Cursor.Timeline {
 				report.EntryGapCount--
 			}
 		}

@@ -68,9 +68,7 @@ func (s *shardFetcher) copyRestoredState(ctx context.Context, source Source, nex
 	if copyErr != nil {
 		return file, false, os.RemoveAll(next.directory)
 	}
-	if _, end := s.entries.findDurableEnd(); record.Base != nil && *record.Base == end {
-		next.base = record.Base
-	}
+	next.startsAtRestore, next.base = true, record.Base
 	return file, true, nil
 }
 

@@ -131,10 +131,27 @@ func TestRestoreToATimeListsWhatItDiscardsAndKeepsErasures(t *testing.T) {
 			}
 			c.advanceTime(time.Minute)
 			c.backUp(directory)
+			requireDiscardedEvents(c, directory, discarded)
 			testutil.RequireEqual(t, "archived files with the erased text", fmt.Sprint(findText(directory, "erased-text")), "[]")
 			testutil.RequireNoError(t, tryAudit(t, directory))
 		})
 	}
+}
+
+// requireDiscardedEvents checks that the events tell their reader that the one deposit of account is discarded, and that nothing is missing.
+func requireDiscardedEvents(c *testCluster, directory string, account payword.AccountID) {
+	shard := account.Shard(testShardCount)
+	var depositEntry, discardedAfter uint64
+	testutil.RequireNoError(c.t, c.openArchive(directory).ReplayShard(c.t.Context(), shard, EventCursor{}, func(event *Event) {
+		if event.Kind == ledger.EventDeposited && event.Account == account {
+			depositEntry = event.Cursor.EntryCount
+		} else if event.Kind == EventGap {
+			discardedAfter = *event.DiscardedAfterEntry
+		}
+	}))
+	// The entry between the two advances the time.
+	testutil.RequireEqual(c.t, "last kept entry", discardedAfter, depositEntry-2)
+	testutil.RequireEqual(c.t, "reported gap count", c.listReports(directory)[shard].EntryGapCount, 0)
 }
 
 func TestRestoreRefusesATimeThatTheArchiveLacks(t *testing.T) {

@@ -36,7 +36,7 @@ func DownloadSealed(ctx context.Context, store Store, key RecoveryKey) (content 
 	if err != nil {
 		return nil, sealedAt, err
 	} else if len(sequences) == 0 {
-		return nil, sealedAt, fmt.Errorf("%s is missing; `chunkpay bucket upload-keys` creates it", store.FormatURL(keysPrefix))
+		return nil, sealedAt, fmt.Errorf("%s is missing: the prefix is wrong, or `chunkpay bucket upload-keys` has not run", store.FormatURL(keysPrefix))
 	}
 	sealed, err := log.readRecord(ctx, sequences[len(sequences)-1])
 	if err != nil {
