@@ -108,11 +108,17 @@ func (p *production) checkRecord(record *clientRecord, keptUntil, discardedAfter
 // startLoad starts `bench ledger`, and returns once its accounts exist.
 func (p *production) startLoad() (stop func()) {
 	t := p.harness.t
-	load := exec.CommandContext(p.ctx, p.executable, "bench", "ledger", "--dir", p.getPath("prod"),
+	// The benchmark uses the certificate of a listed gateway, and production has only a pool.
+	p.runScript("cp -r prod load")
+	settings, addresses := testutil.Must(config.Load(p.getPath("load"))), testutil.Must(p.ReserveAddresses(2))
+	settings.Gateways = []config.Node{{ID: 1, Address: addresses[0], AdminAddress: addresses[1]}}
+	testutil.RequireNoError(t, settings.Save())
+	p.runScript("chunkpay renew-certificate gateway-1 --dir load")
+	load := exec.CommandContext(p.ctx, p.executable, "bench", "ledger", "--dir", settings.Directory,
 		fmt.Sprint("--accounts=", *loadAccountCount), fmt.Sprint("--rate=", *loadRate), "--duration=1h")
 	load.Stderr = t.Output()
 	testutil.RequireNoError(t, load.Start())
-	testutil.WaitUntil(t, time.Hour, "the load has opened chains", func() bool {
+	testutil.WaitUntil(t, testTimeout, "the load has opened chains", func() bool {
 		time.Sleep(2 * time.Second)
 		audit, err := p.admin.RunAudit(p.ctx)
 		return err == nil && audit.AccountCount >= int64(*loadAccountCount) && audit.Totals.Fees > int64(*loadAccountCount)
@@ -195,7 +201,7 @@ func TestOffSiteProceduresOfTheManual(t *testing.T) {
 	stopLoad()
 	record := stopClients()
 	requireNoClearText(t, server, "prod/", p.Config, "private-", record.payee.subject)
-	p.runScript("rm -r prod hosts")
+	p.runScript("rm -rf prod hosts load")
 
 	output = p.runTimedScript("the recovery", readSteps("off-site-backup.md", "## Restore after the loss of every host")...)
 	t.Log(regexp.MustCompile(`Restored .*`).FindString(output))
