@@ -212,7 +212,7 @@ func (s *Session) startCollectorLocked() {
 }
 
 // Open ends the previous title, and returns the loopback URL from which a player
-// plays title. It blocks until the manifest has been verified, so call it off the
+// plays title, which takes over the previous one's peers. It blocks until the manifest has been verified, so call it off the
 // main thread. A later Open or Close cancels it.
 func (s *Session) Open(title *Title) (string, error) {
 	if title == nil {
@@ -237,39 +237,37 @@ func (s *Session) Open(title *Title) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	previous := s.getViewer()
-	handoverCtx, cancelHandover := context.WithTimeout(context.Background(), handoverTimeout)
-	defer cancelHandover()
-	// After any other error, the connection redeems what is left.
-	if err := s.closeTitle(handoverCtx); errors.Is(err, client.ErrEarningsLost) || errors.Is(err, client.ErrEarningsUnknown) {
-		s.earningsErr = errors.Join(s.earningsErr, err)
+	previous, keptNames := s.endTitle(title.Name), []string{title.Name}
+	if previous != nil {
+		keptNames = append(keptNames, previous.Title.Name())
 	}
-	s.transferTitleToSeeder(previous, title.Name)
+	s.deleteOtherCaches(keptNames...)
+	s.mutex.Lock()
+	settings := s.settings.convert(s.isMetered || s.isBackground)
+	s.mutex.Unlock()
 	options := watch.Options{
 		Name: title.Name, TitleURL: title.URL, PublisherKeys: s.publisherKeys, EntitlementCarrier: watch.Carrier(s.config.EntitlementIn),
-		CacheDirectory: s.resolveTitleCache(), Seeder: s.getSeeder(),
+		CacheDirectory: s.resolveTitleCache(title.Name), Seeder: s.getSeeder(), Previous: previous,
 		// Other apps can reach the port, but cannot guess the path.
 		PathPrefix: "/" + rand.Text(),
-		// updateState starts the upload, once it has checked the network.
-		Peer: peer.Config{Connection: connection, Transports: []peer.Transport{s.transport}, Uplink: &s.uplink, Settings: s.GetSettings().convert(true), Logger: slog.Default()},
+		Peer:       peer.Config{Connection: connection, Transports: []peer.Transport{s.transport}, Uplink: &s.uplink, Settings: settings, Logger: slog.Default()},
 	}
 	if title.StitchedURL != "" {
 		options.Stitching = &watch.Stitching{PlaylistURL: title.StitchedURL, BaseURLs: strings.Fields(title.BaseURLs), AdvertHosts: strings.Fields(title.AdvertHosts)}
 	}
 	viewer, err := watch.Start(ctx, options)
 	if err != nil {
+		s.closeTitleQuickly()
 		return "", err
+	}
+	if previous != nil {
+		go s.deleteCacheAfterUploads(previous, viewer)
 	}
 	s.proxy.setHandler(viewer.NewHandler())
 	return viewer.FormatEntryURL("http://" + s.proxy.address), s.updateState(func() {
 		s.viewer = viewer
 		viewer.SetEntitlement(s.entitlement)
 	})
-}
-
-// resolveTitleCache returns the one directory of all titles, which keeps the cache within its size.
-func (s *Session) resolveTitleCache() string {
-	return filepath.Join(s.config.CacheDirectory, "chunkpay")
 }
 
 // closeTitle closes the current title, if any. The caller holds titleMutex.
@@ -313,5 +311,8 @@ func (s *Session) Close() error {
 	defer cancel()
 	earningsErr := s.earningsErr
 	s.earningsErr = nil
+	if viewer := s.getViewer(); viewer != nil {
+		defer s.deleteOtherCaches(viewer.Title.Name())
+	}
 	return errors.Join(earningsErr, s.closeTitle(ctx), s.closeConnection(ctx), <-seederClosed)
 }

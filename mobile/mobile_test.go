@@ -129,6 +129,7 @@ type processLine struct {
 	URL, Reply    string
 	Connected     bool
 	Peers, Earned int64
+	PeerBytes     int64 `json:"peer_bytes"`
 }
 
 type peerProcess struct {

@@ -56,7 +56,7 @@ func (s *Session) transferTitleToSeeder(closed *watch.Viewer, nextName string) {
 	}
 	seeder.SetPlayer(nil)
 	if closed.Title.Name() != nextName && s.GetSettings().ServeEarlierTitles {
-		seeder.TakeCache(closed.Title.Name(), s.resolveTitleCache())
+		seeder.TakeCache(closed.Title.Name(), s.resolveTitleCache(closed.Title.Name()))
 	}
 }
 

@@ -29,6 +29,7 @@ const watchCloseTimeout = 10 * time.Second
 
 func newWatchCommand() *cobra.Command {
 	var flags watchFlags
+	var nextTitles []string
 	command := &cobra.Command{
 		Use:   "watch NAME --account ACCOUNT",
 		Short: "Run a peer that serves a title to a local player",
@@ -37,14 +38,17 @@ func newWatchCommand() *cobra.Command {
 		Example: "  chunkpay watch sample --account alice --listen 127.0.0.1:8090\n  mpv http://127.0.0.1:8090/master.m3u8",
 		GroupID: groupVideo,
 		Args:    cobra.ExactArgs(1),
-		RunE:    func(command *cobra.Command, arguments []string) error { return runWatch(command, arguments[0], &flags) },
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return runWatch(command, arguments[0], nextTitles, &flags)
+		},
 	}
 	flags.addTo(command)
+	command.Flags().StringArrayVar(&nextTitles, "next", nil, "a title that follows, as `NAME[=URL]`, which keeps the peers; it starts when the player opens its URL (repeatable)")
 	addJSONFlag(command)
 	return command
 }
 
-func runWatch(command *cobra.Command, name string, flags *watchFlags) error {
+func runWatch(command *cobra.Command, name string, nextTitles []string, flags *watchFlags) error {
 	defer handleTerminalLoss(command)()
 	if err := manifest.ValidateName(name); err != nil {
 		return err
@@ -71,14 +75,18 @@ func runWatch(command *cobra.Command, name string, flags *watchFlags) error {
 	}
 	defer connection.Client().Abort()
 	options.Peer.Client, options.Peer.Connection = nil, connection
-	viewer, err := watch.Start(ctx, options)
+	titles, err := listWatchTitles(command, flags, options, nextTitles)
+	if err != nil {
+		return err
+	}
+	series, err := watch.StartSeries(ctx, titles)
 	if err != nil {
 		return err
 	}
 	collector := watch.StartWalletCollector(flags.accountDirectory, func() (*client.Client, error) { return connection.Client(), nil }, slog.Default())
 	served := make(chan error, 1)
-	go func() { served <- httpserver.Serve(ctx, listener, viewer.NewHandler()) }()
-	printer := watchPrinter{command: command, viewer: viewer, url: viewer.FormatEntryURL("http://" + listener.Addr().String())}
+	go func() { served <- httpserver.Serve(ctx, listener, series.NewHandler()) }()
+	printer := watchPrinter{command: command, series: series, baseURL: "http://" + listener.Addr().String()}
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
 	for isServing := true; isServing; {
@@ -90,12 +98,12 @@ func runWatch(command *cobra.Command, name string, flags *watchFlags) error {
 		}
 	}
 	if flags.linger && ctx.Err() != nil {
-		lingerUntilSignal(viewer)
+		lingerUntilSignal(series.Viewer())
 	}
 	closeCtx, cancelClose := context.WithTimeout(context.WithoutCancel(ctx), watchCloseTimeout)
 	defer cancelClose()
 	collector.Stop(closeCtx)
-	closeErr := errors.Join(viewer.Close(closeCtx), connection.Close(closeCtx))
+	closeErr := errors.Join(series.Close(closeCtx), connection.Close(closeCtx))
 	printer.printFinalStatus()
 	logCloseError(closeErr)
 	return err
@@ -150,8 +158,8 @@ type watchStatus struct {
 // watchPrinter rewrites one line on a terminal, and otherwise prints a line for each change.
 type watchPrinter struct {
 	command  *cobra.Command
-	viewer   *watch.Viewer
-	url      string
+	series   *watch.Series
+	baseURL  string
 	previous watchStatus
 }
 
@@ -162,13 +170,17 @@ func (p *watchPrinter) isRewritingLine() bool {
 }
 
 func (p *watchPrinter) printStatus() {
-	status, output := watchStatus{p.url, p.viewer.GetStatus()}, p.command.OutOrStdout()
+	viewer := p.series.Viewer()
+	status, output := watchStatus{viewer.FormatEntryURL(p.baseURL), viewer.GetStatus()}, p.command.OutOrStdout()
 	if p.isJSON() {
 		_ = json.NewEncoder(output).Encode(status) // A closed output does not stop playback.
 		return
 	}
 	if p.previous.URL == "" {
-		fmt.Fprintf(output, "Play %s\n", p.url)
+		fmt.Fprintf(output, "Play %s\n", status.URL)
+		for _, url := range p.series.ListNextURLs(p.baseURL) {
+			fmt.Fprintf(output, "Then %s\n", url)
+		}
 	}
 	peers := "no gateway"
 	if status.Connected {

@@ -56,6 +56,8 @@ type Options struct {
 	PathPrefix string
 	// Seeder, which may be nil, lends the chunks of the title that it holds.
 	Seeder *Seeder
+	// Previous, which may be nil, plays on Peer.Connection. It is handed over once the manifest has been verified.
+	Previous *Viewer
 	// Peer configures the peer, except for its Title and Store.
 	Peer peer.Config
 }
@@ -190,6 +192,9 @@ func (v *Viewer) startPeer(ctx context.Context, options Options) error {
 		v.logger.Warn("the cache directory is unusable, so the cache is in memory", "error", err)
 	} else if config.Store = store; options.Seeder != nil {
 		config.Store = options.Seeder.OverlayStore(title, store)
+	}
+	if options.Previous != nil {
+		options.Previous.handOver()
 	}
 	if v.Peer, err = peer.New(config); err != nil {
 		return err

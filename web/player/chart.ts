@@ -20,6 +20,8 @@ export class RateChart {
   /** Adds the totals of one more second. */
   addSample(totals: Totals): void {
     const history = this.#history;
+    // The totals of the next title start at 0.
+    if (history.some(({ originBytes }) => originBytes > totals.originBytes)) history.splice(0, Infinity, totals);
     if (history.push(totals) > BAR_COUNT * BAR_SECONDS + 1) history.splice(0, BAR_SECONDS);
     const bars = [];
     for (let index = 0; index < history.length - 1; index += BAR_SECONDS) {

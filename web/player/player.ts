@@ -1,7 +1,8 @@
 // The player page of a local cluster. The query selects the title and the account: /?title=sample&account=alice.
 import Hls from "hls.js";
-import { Chunkpay } from "../src/index.js";
+import { Chunkpay, type Settings, type SwarmOptions } from "../src/index.js";
 import { RateChart } from "./chart.js";
+import { Playback } from "./playback.js";
 import { Preferences } from "./preferences.js";
 import { Probe } from "./probe.js";
 import { PurchasePanel } from "./purchases.js";
@@ -14,9 +15,14 @@ const STATUS_INTERVAL_MS = 250;
 
 type EventObservations = Omit<Observations, "usesPeers" | "isOriginSilent" | "isLedgerSilent">;
 
+interface Title {
+  name: string;
+  entry: string;
+}
+
 interface Catalog {
   publisher_key: string;
-  titles: { name: string; entry: string }[];
+  titles: Title[];
 }
 
 /** A response with status 4xx, as opposed to an outage. */
@@ -48,7 +54,6 @@ async function startPage(): Promise<void> {
   }
   if (!Hls.isSupported()) throw new Error("This browser has no Media Source Extensions, which hls.js needs.");
 
-  const titleUrl = `/titles/${title.name}/`;
   const observed: EventObservations = {
     statistics: undefined,
     balance: undefined,
@@ -69,70 +74,97 @@ async function startPage(): Promise<void> {
     }
   };
   const preferences = new Preferences(account);
-  const chunkpay = new Chunkpay({
-    settings: preferences.switches,
-    title: title.name,
-    titleUrl,
-    publisherKey: catalog.publisher_key,
-    swarm: {
-      account,
-      login: fetchLoginToken,
-      // Browsers do not trust a local cluster's certificate, so the origin forwards to its gateways.
-      gatewayUrl: "/player",
-      formatSocketUrl: () => `ws://${location.host}/player/v1/connect`,
-    },
-  });
+  const swarm: SwarmOptions = {
+    account,
+    login: fetchLoginToken,
+    // Browsers do not trust a local cluster's certificate, so the origin forwards to its gateways.
+    gatewayUrl: "/player",
+    formatSocketUrl: () => `ws://${location.host}/player/v1/connect`,
+  };
+  // The titles after the chosen one stand for its next episodes.
+  const nextTitles = catalog.titles.slice(catalog.titles.indexOf(title) + 1);
+  const createChunkpay = ({ name }: Title, settings: Partial<Settings>) =>
+    new Chunkpay({
+      settings,
+      title: name,
+      titleUrl: `/titles/${name}/`,
+      nextTitle: nextTitles[0]?.name,
+      publisherKey: catalog.publisher_key,
+      swarm,
+    });
+  const playback = new Playback(createChunkpay(title, preferences.switches));
   // A longer buffer buys chunks that a seek or an exit wastes.
-  const hls = new Hls({ ...chunkpay.hlsConfig, maxBufferLength: 10, maxMaxBufferLength: 10 });
-  chunkpay.attach(hls);
-  hls.loadSource(titleUrl + title.entry.split("/").map(encodeURIComponent).join("/"));
-  hls.attachMedia(getElement("video", HTMLVideoElement));
-  // For the browser's console and the tests.
-  Object.assign(window, { chunkpay, hls });
+  const hls = new Hls({ ...playback.chunkpay.hlsConfig, maxBufferLength: 10, maxMaxBufferLength: 10 });
+  const [video, nextButton] = [getElement("video", HTMLVideoElement), getElement("next", HTMLButtonElement)];
+  const loadTitle = ({ name, entry }: Title) => {
+    playback.chunkpay.attach(hls);
+    hls.loadSource(`/titles/${name}/${entry.split("/").map(encodeURIComponent).join("/")}`);
+    getElement("title", HTMLSelectElement).value = name;
+    setVisible("next", nextTitles.length > 0);
+    // For the browser's console and the tests.
+    Object.assign(window, { chunkpay: playback.chunkpay, hls });
+  };
+  loadTitle(title);
+  hls.attachMedia(video);
+  nextButton.onclick = () => {
+    const next = nextTitles.shift();
+    if (!next) return;
+    playback.setChunkpay(createChunkpay(next, playback.chunkpay.settings));
+    loadTitle(next);
+    video.play().catch(() => undefined);
+    query.set("title", next.name);
+    history.replaceState(null, "", `?${query.toString()}`);
+  };
 
   setText("funding-command", `chunkpay deposit ${account} 5000000 --class allowance`);
-  bindStatus(chunkpay, hls, observed);
-  preferences.bind(chunkpay);
-  bindQualityMenu(chunkpay, hls);
-  bindStopButton(chunkpay, hls, observed);
+  bindStatus(playback, hls, observed);
+  preferences.bind(playback);
+  bindQualityMenu(playback, hls);
+  bindStopButton(playback, hls, observed);
 }
 
-function bindStopButton(chunkpay: Chunkpay, hls: Hls, observed: EventObservations): void {
+function bindStopButton(playback: Playback, hls: Hls, observed: EventObservations): void {
   const button = getElement("stop", HTMLButtonElement);
   button.onclick = async () => {
     button.disabled = true;
+    setVisible("next", false);
     getElement("quality", HTMLSelectElement).disabled = true;
     hls.stopLoad();
     hls.detachMedia();
     observed.phase = "lingering";
-    await chunkpay.linger();
+    await playback.chunkpay.linger();
     hls.destroy();
     observed.phase = "closed";
   };
 }
 
-function bindStatus(chunkpay: Chunkpay, hls: Hls, observed: EventObservations): void {
+function bindStatus(playback: Playback, hls: Hls, observed: EventObservations): void {
   const chart = new RateChart(getElement("chart", Element), getElement("chart-maximum", Element));
   const origin = new Probe(() => fetchJson("/player/catalog", { cache: "no-store" }), PROBE_INTERVAL_MS);
   const ledger = new Probe(async () => {
     // After the loss of a gateway, this read also makes the client reconnect at once.
     if (!observed.statistics) return;
     const { peersEnabled } = observed.statistics;
-    const quote = await chunkpay.getQuote();
+    const quote = await playback.chunkpay.getQuote();
     if (peersEnabled === observed.statistics.peersEnabled) observed.isFrozen = quote.frozen;
     purchases.showQuote(quote);
   }, PROBE_INTERVAL_MS);
-  const purchases = new PurchasePanel(chunkpay, () => void ledger.run());
+  const purchases = new PurchasePanel(playback, () => void ledger.run());
   setInterval(() => {
     const [isOriginSilent, isLedgerSilent] = [origin.isSilent, ledger.isSilent];
     const isCurrent = observed.statistics?.connected === true && !isLedgerSilent;
     showStatus(
-      describeStatus({ ...observed, usesPeers: !chunkpay.settings.originOnly, isOriginSilent, isLedgerSilent }),
+      describeStatus({
+        ...observed,
+        usesPeers: !playback.chunkpay.settings.originOnly,
+        isOriginSilent,
+        isLedgerSilent,
+      }),
     );
     setVisible("stale", observed.balance !== undefined && !isCurrent);
     purchases.setLedgerAvailable(isCurrent);
   }, STATUS_INTERVAL_MS);
-  chunkpay.on("statistics", (statistics) => {
+  playback.on("statistics", (statistics) => {
     showStatistics(statistics);
     chart.addSample(statistics);
     const hasJustConnected = statistics.connected && !observed.statistics?.connected;
@@ -142,9 +174,9 @@ function bindStatus(chunkpay: Chunkpay, hls: Hls, observed: EventObservations): 
     if (statistics.connected) observed.isLoginRefused = false;
     if (hasJustConnected || hasSwitched) void ledger.run();
   });
-  chunkpay.on("balance", (balance) => showBalance((observed.balance = balance)));
-  chunkpay.on("entitlement", () => void ledger.run());
-  chunkpay.on("error", (error) => {
+  playback.on("balance", (balance) => showBalance((observed.balance = balance)));
+  playback.on("entitlement", () => void ledger.run());
+  playback.on("error", (error) => {
     observed.errorCodes.add(error.code);
     observed.isLoginRefused ||= ["unauthenticated", "login_expired"].includes(error.code);
     showError(error);
@@ -163,16 +195,17 @@ function bindStatus(chunkpay: Chunkpay, hls: Hls, observed: EventObservations): 
   });
 }
 
-function bindQualityMenu(chunkpay: Chunkpay, hls: Hls): void {
+function bindQualityMenu(playback: Playback, hls: Hls): void {
   const menu = getElement("quality", HTMLSelectElement);
   const formatQuality = (height: number | undefined, bitsPerSecond = 0) =>
     height ? `${height}p` : `${Math.round(bitsPerSecond / 1000)} kbit/s`;
   const formatLevel = (index: number) => formatQuality(hls.levels[index]?.height, hls.levels[index]?.bitrate);
   const showMenu = () => {
     const options = hls.levels.map(
-      (level, index) => new Option(formatLevel(index) + (chunkpay.isPremium(level) ? " premium" : ""), String(index)),
+      (level, index) =>
+        new Option(formatLevel(index) + (playback.chunkpay.isPremium(level) ? " premium" : ""), String(index)),
     );
-    for (const { type, height, bitsPerSecond } of chunkpay.lockedRenditions) {
+    for (const { type, height, bitsPerSecond } of playback.chunkpay.lockedRenditions) {
       const option = new Option(`${formatQuality(height, bitsPerSecond)} premium`, String(options.length));
       option.disabled = true;
       if (type === "video") options.push(option);
@@ -189,8 +222,8 @@ function bindQualityMenu(chunkpay: Chunkpay, hls: Hls): void {
   hls.on(Hls.Events.LEVEL_SWITCHED, showMenu);
   let wasEntitled = false;
   const handleExpiry = () => {
-    const hasExpired = wasEntitled && !chunkpay.entitlement;
-    wasEntitled = chunkpay.entitlement !== undefined;
+    const hasExpired = wasEntitled && !playback.chunkpay.entitlement;
+    wasEntitled = playback.chunkpay.entitlement !== undefined;
     if (hasExpired) showBriefNotice("Your premium time has ended, so the video continues in standard quality.");
   };
   setInterval(handleExpiry, STATUS_INTERVAL_MS);

@@ -1,6 +1,7 @@
 // The viewer's switches, which this browser remembers for each account.
-import type { Chunkpay, Settings } from "../src/index.js";
+import type { Settings } from "../src/index.js";
 import { accessLocalStorage } from "../src/storage.js";
+import type { Playback } from "./playback.js";
 import { getElement, setText } from "./view.js";
 
 export class Preferences {
@@ -32,10 +33,11 @@ export class Preferences {
     return { upload: this.#upload.checked, originOnly: !this.#usePeers.checked };
   }
 
-  /** Applies the controls to `chunkpay`, now and whenever any tab of the account changes them. */
-  bind(chunkpay: Chunkpay): void {
-    const defaultCap = chunkpay.settings.uploadBitsPerSecond;
+  /** Applies the controls to the current title, now and whenever any tab of the account changes them. */
+  bind(playback: Playback): void {
+    const defaultCap = playback.chunkpay.settings.uploadBitsPerSecond;
     const applyControls = () => {
+      const { chunkpay } = playback;
       chunkpay.updateSettings({ ...this.switches, uploadBitsPerSecond: Number(this.#uploadCap.value) || defaultCap });
       let hint = "Serve other viewers for credit";
       if (chunkpay.isMetered) hint = "Paused on this metered connection";

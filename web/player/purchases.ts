@@ -1,5 +1,6 @@
 // The purchase buttons. Each buys exactly what its label shows, from the quote that set the label.
-import { type Chunkpay, ChunkpayError, type Order, type Quote, type SpendStatus } from "../src/index.js";
+import { ChunkpayError, type Order, type Quote, type SpendStatus } from "../src/index.js";
+import type { Playback } from "./playback.js";
 import { formatCredits, getElement, setText } from "./view.js";
 
 /** How long the buttons ignore clicks after a purchase or a changed offer. It exceeds a double click and a reaction time. */
@@ -44,7 +45,7 @@ function showOutcome(text: string): void {
 }
 
 export class PurchasePanel {
-  readonly #chunkpay: Chunkpay;
+  readonly #playback: Playback;
   readonly #requestQuote: () => void;
   readonly #qualityButton = getElement("buy-quality", HTMLButtonElement);
   readonly #billButton = getElement("pay-bill", HTMLButtonElement);
@@ -55,8 +56,8 @@ export class PurchasePanel {
   #lockTimer: number | undefined;
 
   /** The owner answers `requestQuote` with a call of `showQuote`. */
-  constructor(chunkpay: Chunkpay, requestQuote: () => void) {
-    this.#chunkpay = chunkpay;
+  constructor(playback: Playback, requestQuote: () => void) {
+    this.#playback = playback;
     this.#requestQuote = requestQuote;
     this.#qualityButton.onclick = () => void this.#buy("quality", this.#quote?.qualityPrice ?? 0);
     getElement("bill-form", HTMLFormElement).onsubmit = (event) => {
@@ -65,7 +66,7 @@ export class PurchasePanel {
       void this.#buy("bill", Math.round(Number(this.#billInput.value.replace(",", ".")) * 1e6));
     };
     this.#billInput.oninvalid = () => showOutcome("Enter an amount such as 0.25 or 0,25. Nothing was charged.");
-    chunkpay.on("spend", (status) => this.#showSpend(status));
+    playback.on("spend", (status) => this.#showSpend(status));
   }
 
   showQuote(quote: Quote): void {
@@ -104,12 +105,12 @@ export class PurchasePanel {
     // Recent earnings may complete the amount. If they cannot be redeemed, the spend reports the consequence.
     if (quote.balance.cash < amount) {
       showOutcome("Collecting your recent earnings. The payment has not started yet.");
-      await this.#chunkpay.redeem().catch(() => undefined);
+      await this.#playback.chunkpay.redeem().catch(() => undefined);
     }
     // The event `spend` reports every outcome, and a timeout leaves the spend pending.
     const isTimeout = (error: unknown) => error instanceof ChunkpayError && error.code === "timeout";
-    let isPending = await this.#chunkpay.spend(purpose, amount, quote).then(() => false, isTimeout);
-    while (isPending) isPending = await this.#chunkpay.resumeSpend().then(() => false, isTimeout);
+    let isPending = await this.#playback.chunkpay.spend(purpose, amount, quote).then(() => false, isTimeout);
+    while (isPending) isPending = await this.#playback.chunkpay.resumeSpend().then(() => false, isTimeout);
   }
 
   #showSpend(status: SpendStatus): void {

@@ -6,7 +6,14 @@ import { attachHls, createHlsConfig } from "./adapters/hls.js";
 import { BUFFER_FLOOR_SECONDS, PeerCache } from "./cache.js";
 import { addListener, createAbortController, isSupported } from "./compat.js";
 import { Connection } from "./connection.js";
-import { type CoreSession, type CoreStatus, type CoreSwarm, isCoreLoaded, loadCore } from "./core.js";
+import {
+  type CoreSession,
+  type CoreSettings,
+  type CoreStatus,
+  type CoreSwarm,
+  isCoreLoaded,
+  loadCore,
+} from "./core.js";
 import type { Bytes } from "./crypto.js";
 import { deleteEntitlementCookies, EXPIRY_MARGIN_MS } from "./entitlement.js";
 import { convertError, describeUri, ManifestUnavailableError } from "./errors.js";
@@ -23,6 +30,7 @@ import {
   isMetered,
   mergeSettings,
 } from "./settings.js";
+import { Succession } from "./succession.js";
 import { ChunkpayError } from "./types.js";
 import type {
   Balance,
@@ -60,6 +68,8 @@ export class Chunkpay {
   readonly #lifetime = createAbortController();
   readonly #timer: number | undefined;
   readonly #account: Account;
+  /** Undefined without the option `swarm`. */
+  readonly #succession: Succession | undefined;
   readonly #reloader = new Reloader();
   #settings: Settings;
   /** The one start of the session that no caller needs. It never rejects. */
@@ -128,6 +138,8 @@ export class Chunkpay {
     };
     this.#account = new Account(accountHost, options);
     if (!isSupported) return;
+    const { title, swarm, nextTitle } = options;
+    this.#succession = swarm && new Succession(title, swarm, nextTitle, () => this.#getCoreSettings());
     // The player's first request waits for the manifest, and reports a failure.
     this.#loader.loadManifest().catch(() => undefined);
     this.#timer = setInterval(() => this.#runTick(), TICK_INTERVAL_MS);
@@ -144,6 +156,7 @@ export class Chunkpay {
   attachPlayer(player: Player): void {
     if (this.#player) throw new Error("this Chunkpay is already attached; create one for each title and player");
     this.#player = player;
+    this.#succession?.markAttached();
     this.#followMedia();
   }
 
@@ -191,8 +204,8 @@ export class Chunkpay {
   /** Changes the given settings. Chunks in transit are completed and paid for. */
   updateSettings(changes: Partial<Settings>): void {
     this.#settings = mergeSettings(this.#settings, changes);
-    const originOnly = this.#settings.originOnly || this.#isOriginOnly;
-    this.#runInBackground(this.#session?.setSettings(convertSettings({ ...this.#settings, originOnly })));
+    this.#runInBackground(this.#session?.setSettings(this.#getCoreSettings()));
+    if (!this.#session) this.#succession?.applySettings();
   }
 
   /** Whether a level of hls.js, or any `{ uri }` of a media playlist, is a premium rendition. */
@@ -255,10 +268,25 @@ export class Chunkpay {
 
   /**
    * Pays for the chunks in transit, redeems the earnings and frees the cache, unless a `Seeder` takes over.
+   * If the next title has been attached to a player by the end of the current task, this is {@link handOver}.
    * The page keeps the connection for its next title. It never rejects.
    */
   close(): Promise<void> {
     return (this.#closing ??= this.#stopSession());
+  }
+
+  /**
+   * Closes this title for one that starts within 30 s, and takes over its pairs. Call it before the player is destroyed.
+   * The cache serves other viewers until they have moved on too, within the settings of the next title, and the final
+   * `statistics` follow then. It never rejects.
+   */
+  handOver(): Promise<void> {
+    this.#succession?.requestHandOver();
+    return this.close();
+  }
+
+  #getCoreSettings(): CoreSettings {
+    return convertSettings({ ...this.#settings, originOnly: this.#settings.originOnly || this.#isOriginOnly });
   }
 
   async #getSession(): Promise<CoreSession> {
@@ -341,6 +369,7 @@ export class Chunkpay {
     await this.#cache.start(session);
     if (this.#lifetime.signal.aborted || isReplaced()) return session;
     this.#session = session;
+    this.#succession?.stopWaiting();
     this.#loader.meter.setSession(session);
     this.updateSettings({});
     this.#account.start(session);
@@ -351,6 +380,7 @@ export class Chunkpay {
     this.#lifetime.abort();
     clearInterval(this.#timer);
     this.#reloader.close();
+    this.#succession?.stopWaiting();
     this.#session = this.#player = undefined;
     this.#loader.meter.setSession(undefined);
     this.#cache.close();
@@ -365,7 +395,13 @@ export class Chunkpay {
     const session = await this.#sessionStarting?.catch(() => undefined);
     this.#runInBackground(session?.addOriginBytes(this.#loader.meter.takeByteCount()));
     const isKept = session && !(await this.#account.hasPendingSpend()) && (await session.keepServing());
+    const handedOver = session && !isKept ? await this.#succession?.handOver(session) : undefined;
     this.#handover = undefined;
+    if (handedOver) {
+      this.#runInBackground(handedOver.closing.then((status) => this.#recordStatus(status)));
+      this.#account.close();
+      return {};
+    }
     const finalStatus = isKept ? session.getStatistics() : session?.close();
     if (isKept) void session.close().then(() => this.#account.close());
     else this.#account.close();
@@ -414,6 +450,7 @@ export class Chunkpay {
       return;
     }
     this.#runInBackground(session.addOriginBytes(meter.takeByteCount()));
+    this.#runInBackground(this.#succession?.prepareNextTitle(session));
     if (this.#monitor) this.#runInBackground(session.reportPlayback(this.#monitor.takeReport()));
     this.#runInBackground(session.getStatistics().then((status) => this.#recordStatus(status)));
   }

@@ -36,7 +36,7 @@ export interface StartedConnection {
 const connections = new Set<Connection>();
 
 /** Connections with equal keys are interchangeable. */
-function formatKey(options: SwarmOptions): string {
+export function formatKey(options: SwarmOptions): string {
   return JSON.stringify([options.account, resolveGatewayUrls(options), options.useCash === true]);
 }
 

@@ -145,6 +145,10 @@ export interface CoreSession {
   linger(): Promise<void>;
   /** Precedes `close`. If the page's seeder takes the session, it returns true, and `close` waits for the seeder. */
   keepServing(): Promise<boolean>;
+  /** Precedes `close`, which then waits until no other viewer needs the title. The next title may start at once. */
+  handOver(): Promise<void>;
+  /** Names the title that is likely to follow, or none with "". It needs a connection. */
+  prepareTitle(title: string): Promise<void>;
   close(): Promise<CoreStatus>;
 }
 

@@ -12,6 +12,11 @@ export interface Options {
   publisherKey: string | string[];
   /** Without it, the title is verified and played from the origin. */
   swarm?: SwarmOptions;
+  /**
+   * The name of the title that is likely to follow, such as the next episode. The change to it then needs no exchange
+   * with the service. Creating that title's `Chunkpay` early has the same effect.
+   */
+  nextTitle?: string;
   settings?: Partial<Settings>;
   /** Whether requests to the CDN carry cookies, as in `fetch`. */
   credentials?: RequestCredentials;

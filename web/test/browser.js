@@ -84,12 +84,13 @@ export class Player {
     player.page.on("pageerror", (error) => player.exceptions.push(error.message));
     await player.page.evaluateOnNewDocument(() => {
       window.errorCodes = [];
-      // The page assigns this property before the first event.
+      // The page assigns this property before the first event of each title.
+      let current;
       Object.defineProperty(window, "chunkpay", {
-        configurable: true,
+        get: () => current,
         set(value) {
-          Object.defineProperty(window, "chunkpay", { value });
-          value.on("statistics", (statistics) => (window.statistics = statistics));
+          [current, window.statistics] = [value, undefined];
+          value.on("statistics", (statistics) => value === current && (window.statistics = statistics));
           value.on("error", (error) => window.errorCodes.push(error.code));
         },
       });

@@ -135,6 +135,32 @@ describe("the player page", { skip: findSkipReason("chrome") }, () => {
     assert.deepEqual(await player.page.evaluate(() => window.errorCodes), []);
   });
 
+  test("the next title plays with the viewer's switches, which then apply to it", async () => {
+    await Promise.all(["series1", "series2"].map((title) => cluster.publishSample(title)));
+    const player = await Player.open(context, cluster, "follower", { title: "series1" });
+    await player.page.click("#upload");
+    await player.waitUntil("it is connected", () => window.statistics?.connected);
+    await player.page.click("#next");
+    await player.waitUntil("it caches the next title", () => window.statistics?.cacheBytes > 0);
+    await player.waitForPlayback();
+    const readState = () => [
+      window.hls.url,
+      new URLSearchParams(location.search).get("title"),
+      window.chunkpay.settings.upload,
+    ];
+    assert.deepEqual(await player.page.evaluate(readState), [
+      `${cluster.originUrl}/titles/series2/master.m3u8`,
+      "series2",
+      true,
+    ]);
+    await player.page.click("#upload");
+    assert.deepEqual(await player.page.evaluate(() => [window.chunkpay.settings.upload, window.errorCodes]), [
+      false,
+      [],
+    ]);
+    await player.close();
+  });
+
   test("two tabs of one account earn, and a later tab redeems what both left in their wallets", async (t) => {
     const tabs = [];
     // In a shared swarm, a payer's join may also fund the other tab, and a killed payer cannot release that chain.

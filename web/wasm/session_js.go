@@ -29,8 +29,10 @@ type session struct {
 	releaseMethods func()
 	// hasOverlay is set if the Peer also reads the chunks that the page's seeder holds.
 	hasOverlay bool
-	// released is nil unless the page's seeder has taken the Peer. It is closed after the Peer.
-	released chan struct{}
+	// released is nil unless the page's seeder has taken the Peer, or it has been handed over. It is closed after the Peer.
+	released <-chan struct{}
+	// connection is nil without a gateway.
+	connection *peer.Connection
 }
 
 // openSession implements CoreConnection.open, and Core.open if connection is nil.
@@ -42,7 +44,7 @@ func openSession(connection *peer.Connection, options js.Value) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &session{Title: title, store: newChunkStore()}
+	s := &session{Title: title, store: newChunkStore(), connection: connection}
 	if s.Peer, err = s.startPeer(connection, options); err != nil {
 		return nil, err
 	}
@@ -51,6 +53,7 @@ func openSession(connection *peer.Connection, options js.Value) (any, error) {
 	object, s.releaseMethods = exportMethods(map[string]method{
 		"readChunks": s.readChunks, "addChunk": s.addChunk, "releaseChunks": s.releaseChunks, "addOriginBytes": s.addOriginBytes,
 		"recordOriginLoad": s.recordOriginLoad, "planProbe": s.planProbe, "linger": s.linger,
+		"prepareTitle": s.prepareTitle, "handOver": s.handOver,
 		"setPlayhead": s.setPlayhead, "setSettings": s.setSettings, "setEntitlement": s.setEntitlement,
 		"reportPlayback": s.reportPlayback, "getStatistics": s.getStatistics, "keepServing": s.keepServing, "close": s.close,
 	})
@@ -131,6 +134,15 @@ func (s *session) getStatistics([]js.Value) (any, error) {
 		}
 	}
 	return result, nil
+}
+
+func (s *session) prepareTitle(arguments []js.Value) (any, error) {
+	return nil, s.connection.PrepareTitle(arguments[0].String())
+}
+
+func (s *session) handOver([]js.Value) (any, error) {
+	s.released = s.Peer.HandOver()
+	return nil, nil
 }
 
 // close returns the final statistics.

@@ -203,6 +203,14 @@ async function start() {
       chunkpay = createChunkpay(library, { options: { ...config.options, title, titleUrl: url } });
       destroy = PLAYERS[config.player](chunkpay, library, { ...config, url });
     },
+    /** Like `replacePlayer`, for a page that needs a while to learn the next title's URL. */
+    async replacePlayerLater({ url, title }) {
+      await chunkpay.handOver();
+      destroy();
+      await new Promise((resolve) => setTimeout(resolve, 500));
+      chunkpay = createChunkpay(library, { options: { ...config.options, title, titleUrl: url } });
+      destroy = PLAYERS[config.player](chunkpay, library, { ...config, url });
+    },
     disconnect: () => library.Chunkpay.disconnect(),
     async close() {
       destroy();
