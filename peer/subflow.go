@@ -20,9 +20,9 @@ import (
 
 const (
 	// An uploader proposes a subflow once lateChunksPerSubflow chunks have been late since the last proposal,
-	// unless its uploads use more than maxUsageForSubflow of the uplink's rate.
+	// unless other pairs can use the uplink instead: they send more than maxOtherUsage of its rate, or their requests wait.
 	lateChunksPerSubflow = 2
-	maxUsageForSubflow   = 0.85
+	maxOtherUsage        = 0.5
 	// maxPeerSubflows limits the subflows of a Peer's sources, and those of its sinks.
 	maxPeerSubflows = 9
 )
@@ -104,7 +104,11 @@ func (s *sink) proposeSubflowLocked(now time.Time) {
 		return
 	}
 	s.pacer.lateCount = 0
-	if rate, usage := u.link.getState(u.env.settings.UploadBitsPerSecond, now); float64(usage) < maxUsageForSubflow*float64(rate) {
+	rate, usage := u.link.getState(u.env.settings.UploadBitsPerSecond, now)
+	isOtherWaiting := slices.ContainsFunc(u.queue, func(request queuedRequest) bool {
+		return request.sink != s && request.sink.transfer == nil && request.sink.refusedSince.IsZero()
+	})
+	if !isOtherWaiting && float64(usage-s.pacer.getRate(rate)) < maxOtherUsage*float64(rate) {
 		s.isSubflowProposed = true
 		s.sendLocked(&peerwire.PathLimited{})
 	}

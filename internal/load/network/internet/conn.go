@@ -180,13 +180,18 @@ func (s *stream) readMessage() (message, error) {
 
 func (c *conn) Read(buffer []byte) (int, error) {
 	if len(c.unread) == 0 {
+		// A piece on a subflow waits for the pieces before it, which is no lag.
+		isSampled, readableFrom := rand.N(lagSampleInterval) == 0, time.Duration(0)
+		if isSampled {
+			readableFrom = c.input.shard.readClock()
+		}
 		next, err := c.input.readMessage()
 		if err != nil {
 			return 0, err
 		}
 		c.buffer, c.unread = next.data, *next.data
-		if rand.N(lagSampleInterval) == 0 {
-			c.input.internet.recordLag(max(c.input.shard.readClock()-next.deliveredAt, 0))
+		if isSampled {
+			c.input.internet.recordLag(max(c.input.shard.readClock()-max(next.deliveredAt, readableFrom), 0))
 		}
 	}
 	size := copy(buffer, c.unread)
