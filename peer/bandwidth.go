@@ -90,7 +90,7 @@ type bandwidthEstimator struct {
 	busySince, busyUntil time.Time
 
 	peerBytes byteHistory
-	// peakPeerRate is the highest rate of the peers since the last sample, in bytes per second.
+	// peakPeerRate is the highest rate of the peers since the last large probe or fall of the estimate, in bytes per second.
 	peakPeerRate float64
 	// knownPeerRatio is the ratio of peakPeerRate to the estimate that the last large probe has left.
 	// It exceeds 1 if the origin is slower than the downlink.
@@ -129,8 +129,8 @@ type originLoad struct {
 	isOneOfMany bool
 }
 
-// recordLoad adds a load that has ended at now, and returns its share of the bytes
-// that the downlink has carried meanwhile.
+// recordLoad adds a load that has ended at now, and returns the share of its duration that it would have
+// taken without the peers.
 func (b *bandwidthEstimator) recordLoad(load originLoad, now time.Time) (share float64) {
 	byteCount, duration := load.byteCount, load.duration
 	if byteCount <= maxLatencySampleSize {
@@ -141,10 +141,14 @@ func (b *bandwidthEstimator) recordLoad(load originLoad, now time.Time) (share f
 	}
 	previous, probeSize := b.getEstimate(), b.pendingProbeSize
 	start := now.Add(-max(duration-min(previous.Latency, duration/2), time.Microsecond))
-	linkBytes := float64(int64(byteCount) + b.peerBytes.countSince(start))
+	// The peers' bytes may explain why a load was slow. They never raise the estimate, since the origin may be slower
+	// than the downlink.
+	shortfall := max(previous.BytesPerSecond*now.Sub(start).Seconds()-float64(byteCount), 0)
+	linkBytes := float64(byteCount) + min(float64(b.peerBytes.countSince(start)), shortfall)
 	// A load may share the downlink with other loads, so its rate is a lower bound.
 	ratio := linkBytes / now.Sub(start).Seconds() / previous.BytesPerSecond
-	newBytes, newTime := b.extendBusyTime(byteCount, start, now)
+	newPeerBytes, newTime := b.extendBusyTime(start, now)
+	newBytes := float64(byteCount) + min(float64(newPeerBytes), shortfall)
 	isReliable := byteCount >= reliableSampleSize || now.Sub(start) >= reliableSampleTime
 	switch {
 	case ratio > jumpFactor, ratio < fallFactor && probeSize > 0 && isReliable:
@@ -155,27 +159,29 @@ func (b *bandwidthEstimator) recordLoad(load originLoad, now time.Time) (share f
 	}
 	b.isRising = ratio > riseFactor && previous.BytesPerSecond > 0
 	if probeSize == largeProbeSize {
-		b.knownPeerRatio = max(b.knownPeerRatio, b.peakPeerRate/b.getEstimate().BytesPerSecond)
+		b.knownPeerRatio, b.peakPeerRate = max(b.knownPeerRatio, b.peakPeerRate/b.getEstimate().BytesPerSecond), 0
 	}
-	if b.isRising || ratio < 1/jumpFactor && probeSize == 0 {
+	if isFalling := ratio < 1/jumpFactor && isReliable; isFalling && !load.isOneOfMany {
+		b.probeInterval, b.peakPeerRate = 0, 0
+	} else if b.isRising {
 		b.probeInterval = 0
 	}
-	b.sampledAt, b.peakPeerRate, b.pendingProbeSize = now, 0, 0
+	b.sampledAt, b.pendingProbeSize = now, 0
 	return float64(byteCount) / linkBytes
 }
 
-// extendBusyTime returns the bytes and the time that a load adds to those of the loads that it overlaps.
-func (b *bandwidthEstimator) extendBusyTime(byteCount int, start, now time.Time) (newBytes float64, newTime time.Duration) {
+// extendBusyTime returns the peers' bytes and the time that a load adds to those of the loads that it overlaps.
+func (b *bandwidthEstimator) extendBusyTime(start, now time.Time) (newPeerBytes int64, newTime time.Duration) {
 	if start.After(b.busyUntil) {
 		b.busySince, b.busyUntil = start, start
 	}
-	newBytes, newTime = float64(int64(byteCount)+b.peerBytes.countSince(b.busyUntil)), now.Sub(b.busyUntil)
+	newPeerBytes, newTime = b.peerBytes.countSince(b.busyUntil), now.Sub(b.busyUntil)
 	if start.Before(b.busySince) {
 		newTime += b.busySince.Sub(start)
 		b.busySince = start
 	}
 	b.busyUntil = now
-	return newBytes, newTime
+	return newPeerBytes, newTime
 }
 
 // renditionRange says in which directions a new estimate could change the rendition.

@@ -13,8 +13,7 @@ import (
 const minPaceFactor = 1.5
 
 // RecordOriginLoad adds a response that the caller has just received from the origin, in duration, to the estimate.
-// It returns the estimate, and the response's share of the bytes that the downlink has carried meanwhile. Without
-// peers, the response would have taken that share of duration.
+// It returns the estimate, and the share of duration that the response would have taken without the peers.
 func (p *Peer) RecordOriginLoad(byteCount int, duration time.Duration) (estimate Bandwidth, share float64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -180,3 +180,14 @@ func TestProbeOfALowBufferFindsAFall(t *testing.T) {
 	link.playFromPeers(segmentDuration)
 	link.requireEstimate(t, 3)
 }
+
+func TestFastPeersDoNotRaiseTheEstimateOfASlowOrigin(t *testing.T) {
+	link := newTestDownlink(4, 40)
+	startedAt := link.now
+	link.now = link.now.Add(testLatency)
+	link.receiveFromPeers(10 * segmentSize)
+	share := link.recordLoad(originLoad{byteCount: segmentSize, duration: link.now.Sub(startedAt)}, link.now)
+	if link.requireEstimate(t, 4); share < 0.95 {
+		t.Errorf("the origin's share is %.2f, expected 1", share)
+	}
+}

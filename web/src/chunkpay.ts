@@ -47,7 +47,9 @@ import type {
 
 const TICK_INTERVAL_MS = 1000;
 /** The size of the module with gzip. */
-const MODULE_BYTES = 1_900_000;
+const MODULE_BYTES = 2_200_000;
+/** The longest that a download of the module which takes less than a second waits for the buffer floor. */
+const MODULE_DELAY_MS = 5000;
 
 /** One viewer of one title: a peer between one player and its CDN. */
 export class Chunkpay {
@@ -67,6 +69,7 @@ export class Chunkpay {
   /** Aborts when `close` is called, which removes every listener of this object. */
   readonly #lifetime = createAbortController();
   readonly #timer: number | undefined;
+  readonly #createdAtMs = performance.now();
   readonly #account: Account;
   /** Undefined without the option `swarm`. */
   readonly #succession: Succession | undefined;
@@ -340,7 +343,9 @@ export class Chunkpay {
     const { meter, timeline } = this.#loader;
     const downloadSeconds = (meter.estimateDurationMs(MODULE_BYTES) ?? 0) / 1000;
     const hasReserve = timeline.bufferSeconds >= Math.max(BUFFER_FLOOR_SECONDS, 2 * downloadSeconds);
-    return isCoreLoaded() || hasReserve ? this.#startInBackground() : this.#backgroundStart;
+    // A player that is stuck below the floor, as with a failing CDN, must still report its stalls.
+    const isOverdue = performance.now() - this.#createdAtMs > MODULE_DELAY_MS && downloadSeconds <= 1;
+    return isCoreLoaded() || hasReserve || isOverdue ? this.#startInBackground() : this.#backgroundStart;
   }
 
   #checkOpen(): void {
