@@ -77,13 +77,18 @@ func classifyNAT(answered []*bindingQuery) protocol.NATKind {
 	}
 	// A new socket has sent nothing to the server's other port.
 	test := &bindingQuery{server: last.server, request: stun.MustBuild(stun.TransactionID, stun.BindingRequest, changePortRequest)}
-	switch wasSent := runQueries("udp4", []*bindingQuery{test}, filterTestTime); {
-	case wasSent && !test.responder.IsValid():
-		return protocol.NATPortRestricted
-	case wasSent && test.responder != test.server:
+	// Its silence says something of the filter only if the server answers a plain request meanwhile.
+	control := &bindingQuery{server: last.server, request: stun.MustBuild(stun.TransactionID, stun.BindingRequest)}
+	runQueries("udp4", []*bindingQuery{test, control}, filterTestTime)
+	switch {
+	case test.responder == test.server:
+		return protocol.NATEndpointIndependent // The server has refused or ignored the attribute.
+	case test.responder.IsValid():
 		return protocol.NATOpen
+	case control.responder.IsValid():
+		return protocol.NATPortRestricted
 	}
-	return protocol.NATEndpointIndependent // The server has refused or ignored the attribute.
+	return protocol.NATUnknown
 }
 
 // resolveServers returns a query for each of urls that has an address in network, which is "ip4" or "ip6".

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A discovery that no server has answered is repeated after minRetryDelay, and then ever later.
+	// An incomplete discovery is repeated after minRetryDelay, and then ever later.
 	minRetryDelay = 10 * time.Second
 	maxRetryDelay = 5 * time.Minute
 	// blockedFailureCount is the number of consecutive failed attempts that confirm NATBlocked.
@@ -50,6 +50,12 @@ func (d *discovery) addAnswer(url string, address netip.Addr) {
 
 func (d *discovery) hasFailed() bool { return d.queriedURLs != nil && d.answeredURLs == nil }
 
+// isIncomplete reports whether a later discovery may learn more. After a change of network, IPv6
+// often works some seconds before IPv4, and a viewer that claimed to lack IPv4 would get few peers.
+func (d *discovery) isIncomplete() bool {
+	return d.queriedURLs != nil && !d.reachability.HasIPv4 || len(d.queriedURLs) >= 2 && d.reachability.NAT == protocol.NATUnknown
+}
+
 // Network holds what is known of the device's network: its NAT's kind, its address families, and the servers that
 // answer. Transports that share one learn these once. The zero value knows nothing, and it is safe for concurrent use.
 type Network struct {
@@ -59,7 +65,7 @@ type Network struct {
 	// changedAt is the last time at which the network may have changed, and discoveryStartedAt that of the last discovery.
 	changedAt, discoveryStartedAt time.Time
 	isDiscovering                 bool
-	// retryDelay is 0 unless the last discovery has failed.
+	// retryDelay is 0 unless the last discovery was incomplete.
 	retryDelay time.Duration
 	// serversFailedAt is when maxGatherTime last passed without the expected candidate.
 	serversFailedAt time.Time
@@ -109,7 +115,7 @@ func (n *Network) finishDiscovery(result discovery, now time.Time) (isNewFailure
 	for _, candidates := range result.samples {
 		n.predictor.recordCandidates(candidates, now)
 	}
-	if result.hasFailed() {
+	if result.isIncomplete() {
 		n.retryDelay = min(max(2*n.retryDelay, minRetryDelay), maxRetryDelay)
 	} else {
 		n.retryDelay = 0

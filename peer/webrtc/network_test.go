@@ -46,6 +46,9 @@ func runDiscovery(t *testing.T, network *Network, now time.Time, samples ...[]ca
 			}
 		}
 	}
+	if result.reachability.HasIPv4 {
+		result.reachability.NAT = protocol.NATEndpointIndependent
+	}
 	return network.finishDiscovery(result, now)
 }
 
@@ -151,7 +154,7 @@ func TestDiscoveryIsRepeatedOnlyAfterAChange(t *testing.T) {
 	now := time.Now()
 	network := discoverHome(t, now, 7)
 	reachability, _ := network.pollReachability(now)
-	testutil.RequireEqual(t, "families", reachability, protocol.Reachability{HasIPv4: true, HasIPv6: true})
+	testutil.RequireEqual(t, "reachability", reachability, protocol.Reachability{NAT: protocol.NATEndpointIndependent, HasIPv4: true, HasIPv6: true})
 	testutil.RequireEqual(t, "answering URLs", len(network.result.answeredURLs), 1)
 	now = now.Add(time.Hour)
 	gatherAt := func(address string) {
@@ -191,6 +194,15 @@ func TestFailedDiscoveryIsReportedOnceAndRepeatedEverLater(t *testing.T) {
 		testutil.RequireEqual(t, "a later failure is reported", runDiscovery(t, network, now), false)
 	}
 	testutil.RequireEqual(t, "connections wait for the servers", network.planConnection(serviceOnly, false, now).expectsIPv4, false)
+}
+
+func TestDiscoveryIsRepeatedUntilIPv4Works(t *testing.T) {
+	network, now := new(Network), time.Now()
+	network.recordChange(now)
+	onlyIPv6 := parseCandidates(formatCandidate(102, "2001:db8::2", 5001, "srflx"))
+	testutil.RequireEqual(t, "a failure is reported", runDiscovery(t, network, now, onlyIPv6), false)
+	runDiscovery(t, network, now.Add(minRetryDelay), gatherBehindNAT(5000, "203.0.113.7", 5000))
+	testutil.RequireEqual(t, "a third discovery", isDiscoveryDue(network, now.Add(time.Hour)), false)
 }
 
 func TestViewerClaimsToBeBlockedOnlyWhileItsAttemptsFail(t *testing.T) {
