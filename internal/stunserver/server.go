@@ -63,7 +63,10 @@ func (s *Server) Serve(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, s.closeSockets)
 	for index := range s.sockets {
-		group.Go(func() error { return s.serveSocket(s.sockets[index], s.sockets[1-index]) })
+		// A socket serializes its reads and its writes separately, so two goroutines can use it at once.
+		for range 2 {
+			group.Go(func() error { return s.serveSocket(s.sockets[index], s.sockets[1-index]) })
+		}
 	}
 	if err := group.Wait(); !errors.Is(err, net.ErrClosed) {
 		return err
