@@ -240,6 +240,7 @@ type Status struct {
 	Earned        uint64 `json:"earned"`
 	Lost          uint64 `json:"lost"`
 	Unknown       uint64 `json:"unknown"`
+	NATKind       string `json:"nat_kind"`
 }
 
 // GetStatus returns the current status. It also works after Close.
@@ -249,6 +250,7 @@ func (v *Viewer) GetStatus() Status {
 		Connected: v.Client() != nil && v.Client().Connected(), PeerCount: statistics.UploaderCount + statistics.DownloaderCount,
 		PeerBytes: statistics.PeerBytes, OriginBytes: statistics.OriginBytes, UploadedBytes: statistics.UploadedBytes,
 		Spent: statistics.Spent, Earned: statistics.Earned, Lost: statistics.Lost, Unknown: statistics.Unknown,
+		NATKind: statistics.NAT.String(),
 	}
 }
 

@@ -57,7 +57,7 @@ export interface SwarmOptions {
   /** Returns a login token. It is called again when the token expires, or does not allow the next title. */
   login: () => string | Promise<string>;
   /**
-   * STUN and TURN servers. Without one, only viewers on the same network connect. A function is called before each
+   * STUN and TURN servers. The default is those that the gateways name. A function is called before each
    * connection, so that it can renew TURN credentials; it should cache them until they expire.
    */
   iceServers?: RTCIceServer[] | (() => RTCIceServer[] | Promise<RTCIceServer[]>);
@@ -97,6 +97,8 @@ export interface Statistics {
   connected: boolean;
   /** False if the operator has switched peers off for the account. */
   peersEnabled: boolean;
+  /** The kind of this device's NAT, as far as the viewer has learned it. It decides which viewers can connect. */
+  natKind: "unknown" | "open" | "endpoint_independent" | "port_restricted" | "symmetric" | "blocked";
   peerBytes: number;
   originBytes: number;
   uploadedBytes: number;

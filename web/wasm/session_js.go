@@ -126,7 +126,7 @@ func (s *session) getStatistics([]js.Value) (any, error) {
 		"standbyCount": statistics.StandbyCount, "relayedPairCount": statistics.RelayedPairCount,
 		"offerCount": statistics.OfferCount, "pairCount": statistics.PairCount,
 		"spent": statistics.Spent, "earned": statistics.Earned, "lost": statistics.Lost, "unknown": statistics.Unknown,
-		"peersEnabled": statistics.PeersEnabled,
+		"peersEnabled": statistics.PeersEnabled, "natKind": statistics.NAT.String(),
 	}}
 	if viewer != nil {
 		if balance, known := viewer.LastBalance(); known {
