@@ -15,6 +15,9 @@ const (
 	bufferGrowthStep  = 500 * time.Millisecond
 	// recentDecay is applied to source.recentBytes at each tick.
 	recentDecay = 0.97
+	// localOnlyTimeout is the time until a chunk is urgent above which only sources in the Peer's own network
+	// are asked for it, if one holds it. It exceeds minPeerSpan, so that the wait never makes the buffer low.
+	localOnlyTimeout = 2 * minPeerSpan
 )
 
 // downloader owns the sources, and decides from the buffer's history how many are needed.
@@ -89,8 +92,15 @@ func (d *downloader) canRequestLocked(now time.Time) bool {
 func (d *downloader) requestChunkLocked(chunk *manifest.Chunk, timeout time.Duration, now time.Time, holds func(*source) bool) bool {
 	var best *source
 	var bestDelay time.Duration
+	// A busy local source will be free in time, so a distant chunk waits for it.
+	awaitsLocal := timeout > localOnlyTimeout && slices.ContainsFunc(d.sources, func(s *source) bool {
+		return s.proximity.IsSameNetwork() && s.state == pairActive && holds(s) && now.Sub(s.deliveredAt) < starvationTimeout
+	})
 	for _, source := range d.sources {
-		if !holds(source) || !source.canRequestLocked(chunk.Size, now) {
+		// A spare source gets a chunk periodically, which keeps the pair open. That
+		// is cheaper than a new pair when the source is needed.
+		isIdle := len(source.requests) == 0 && now.Sub(source.deliveredAt) > d.env.policy.IdleTimeout/2
+		if !holds(source) || !source.canRequestLocked(chunk.Size, now) || awaitsLocal && !source.proximity.IsSameNetwork() && !isIdle {
 			continue
 		}
 		delay := source.estimateDelay()
@@ -98,9 +108,7 @@ func (d *downloader) requestChunkLocked(chunk *manifest.Chunk, timeout time.Dura
 			continue
 		}
 		delay = time.Duration(float64(delay) / source.getWeight())
-		// A spare source gets a chunk periodically, which keeps the pair open. That
-		// is cheaper than a new pair when the source is needed.
-		if len(source.requests) == 0 && now.Sub(source.deliveredAt) > d.env.policy.IdleTimeout/2 {
+		if isIdle {
 			delay = 0
 		}
 		if best == nil || delay < bestDelay {

@@ -144,7 +144,7 @@ func (u *uploader) checkOfferLimitsLocked(remote *neighbour, isStandby bool, now
 	if _, hasSlot := u.findSlotLocked(remote); !isStandby && !hasSlot {
 		return errors.New("no upload slot is free")
 	}
-	if isStandby && u.countStandbySinksLocked() >= maxStandbyCount {
+	if isStandby && u.countStandbySinksLocked(remote.proximity.IsSameNetwork()) >= maxStandbyCount {
 		return fmt.Errorf("the limit of %d standby pairs is reached", maxStandbyCount)
 	}
 	maxCount := connectingSinksPerSlot * u.getMaxSinksLocked()
@@ -158,9 +158,11 @@ func (u *uploader) checkOfferLimitsLocked(remote *neighbour, isStandby bool, now
 	return nil
 }
 
-func (u *uploader) countStandbySinksLocked() (count int) {
+// countStandbySinksLocked returns the number of connected standby sinks, or only of those in the uploader's
+// own network. The others yield to them.
+func (u *uploader) countStandbySinksLocked(isLocalOnly bool) (count int) {
 	for _, s := range u.standbySinks {
-		if s.state == pairStandby {
+		if s.state == pairStandby && (!isLocalOnly || s.proximity.IsSameNetwork()) {
 			count++
 		}
 	}

@@ -50,13 +50,18 @@ func (u *uploader) maintainStandbySinksLocked(now time.Time) {
 		}
 		return isUnused
 	})
-	maxCount, count := u.getMaxStandbySinksLocked(), 0
+	maxCount := u.getMaxStandbySinksLocked()
+	localRoom, externalRoom := maxCount, maxCount-u.countStandbySinksLocked(true)
 	for _, s := range u.standbySinks {
 		s.checkTimeoutLocked(now)
-		if s.state == pairStandby {
-			count++
+		isSurplus := maxCount == 0
+		if s.state == pairStandby && s.proximity.IsSameNetwork() {
+			localRoom--
+			isSurplus = localRoom < 0
+		} else if s.state == pairStandby {
+			externalRoom--
+			isSurplus = externalRoom < 0
 		}
-		isSurplus := maxCount == 0 || s.state == pairStandby && count > maxCount
 		isUnfunded := !s.isFunded && now.Sub(s.stateSince) > fundingTimeout
 		if isSurplus || u.env.exclusions.isBanned(s.account, now) || isUnfunded || s.isStatusOverdue(now) || !s.hasValidTicketLocked(now) {
 			s.stopLocked(now)

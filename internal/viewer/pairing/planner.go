@@ -127,7 +127,7 @@ func (p *Planner) Update(demand Demand, now time.Time) (isComplete bool) {
 	for counts.standby < reserveSize && counts.connecting < maxConnectingCount && p.offerForStandby(now) {
 		counts = p.countPairs(now)
 	}
-	if reserveSize > 0 && counts.connecting < maxConnectingCount {
+	if demand.HasNetwork && reserveSize > 0 && counts.connecting < maxConnectingCount {
 		p.addLocalPairs(now)
 	}
 	if canOpen {

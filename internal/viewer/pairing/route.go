@@ -3,12 +3,15 @@ package pairing
 import (
 	"time"
 
+	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
 	// localRequestInterval is the time between the requests for introductions of a viewer that lacks only local uploaders.
 	localRequestInterval = 10 * time.Second
+	// The time between its searches doubles up to maxLocalSearchInterval while they name no local uploader.
+	maxLocalSearchInterval = 4 * client.ExchangeInterval
 	// unlikelyTrackerWeight moves a candidate of the tracker behind the others.
 	unlikelyTrackerWeight = 0.5
 	// openClaimWeight is for a route that exists only if a neighbour's claim to be open is true.
@@ -44,15 +47,16 @@ func weighIntroduced(candidate *Candidate, own protocol.Reachability) float64 {
 }
 
 // localSearch is the state of the search for uploaders in the viewer's own network.
-type localSearch struct{ requestedAt time.Time }
+type localSearch struct {
+	// requestedAt is the time of the last request for introductions, and searchedAt that of the last search.
+	requestedAt, searchedAt time.Time
+	// interval is the least time from searchedAt to the next search.
+	interval time.Duration
+}
 
-// addLocalPairs moves a viewer whose slots are filled towards its own network, at the cost of no frame. A local
-// uploader becomes a standby pair, and takes a further slot once the periodic frame has funded it. The
-// host then drops the slots that it no longer needs.
+// addLocalPairs moves a viewer towards its own network, also if its slots are filled. Each local
+// uploader takes a further slot, and the host then drops the slots that it no longer needs.
 func (p *Planner) addLocalPairs(now time.Time) {
-	if !p.demand.HasNetwork {
-		return
-	}
 	slotCount, pairCount := 0, 0
 	var funded *Pair
 	for _, pair := range p.pairs {
@@ -69,14 +73,40 @@ func (p *Planner) addLocalPairs(now time.Time) {
 		funded.hasSlot = true
 		p.host.Activate(funded)
 	}
-	if pairCount >= p.demand.SlotCount || p.offerToNearIntroduced(true, protocol.ProximityNetwork, now) {
-		return
+	if pairCount < p.demand.SlotCount && !p.offerToLocal(now) {
+		p.findLocalCandidates(now)
 	}
-	if now.Sub(p.local.requestedAt) >= localRequestInterval {
-		p.local.requestedAt = now
+}
+
+// offerToLocal prefers an introduced uploader, which costs no frame.
+func (p *Planner) offerToLocal(now time.Time) bool {
+	if p.offerToNearIntroduced(true, protocol.ProximityNetwork, now) {
+		return true
+	}
+	// A joiner's first uploaders are about to introduce others.
+	if p.countPairs(now).unfundedDirect > 0 || p.isAwaitingIntroductions(now) {
+		return false
+	}
+	candidate, found := p.tracker.candidates.takeBest(p, false, protocol.ProximityNetwork)
+	if found {
+		p.local.interval = 0
+		p.startPair(&Pair{Candidate: candidate, hasSlot: true}, now)
+	}
+	return found
+}
+
+// findLocalCandidates asks the neighbours, and the tracker in the periodic frame. Neighbours know only a part of the swarm.
+func (p *Planner) findLocalCandidates(now time.Time) {
+	local := &p.local
+	if now.Sub(local.requestedAt) >= localRequestInterval {
+		local.requestedAt = now
 		// A request without a local result must not make the viewer give up on its neighbours.
 		unusedRequestCount := p.introductions.unusedRequestCount
 		p.requestIntroductions(now)
 		p.introductions.unusedRequestCount = unusedRequestCount
+	}
+	if now.Sub(p.tracker.candidates.receivedAt) >= candidateLifetime && now.Sub(local.searchedAt) >= local.interval {
+		local.searchedAt, local.interval = now, min(max(2*local.interval, client.ExchangeInterval), maxLocalSearchInterval)
+		p.service.FindPeersLater(trackerCandidateCount)
 	}
 }
