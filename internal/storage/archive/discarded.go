@@ -13,11 +13,14 @@ import (
 )
 
 // discardedSegment is a segment that a restore, an override or a rollback has removed from the history. Its
-// file stays in noteStore.discardedNotes for as long as its entries, because their events need its notes.
+// file stays in noteStore.discardedNotes for as long as its entries, because their events need its notes,
+// and a restore to a time of that history needs its statements.
 type discardedSegment struct {
 	history.Segment
 	// Timeline is the last one whose history had the segment.
 	Timeline uint64 `json:"timeline"`
+	// IsWhole is false if the file has only the records with notes, as those of release 0.5 do.
+	IsWhole bool `json:"is_whole,omitempty"`
 }
 
 // keepDiscardedNotes follows a gap from the state before, whose history had the segments earlier.
@@ -32,19 +35,31 @@ func (i *indexer) keepDiscardedNotes(earlier []catalogSegment, timeline uint64, 
 			continue
 		}
 		// The events of a damaged file have no notes either way.
-		records, _ := i.archive.history.store.Read(segment.Segment)
+		records, readErr := i.archive.history.store.Read(segment.Segment)
+		if readErr != nil {
+			continue
+		}
 		// Only a later generation counts the refused erasures.
 		i.removeErasedNotes(records, after.Generation <= before.Generation)
-		if records = slices.DeleteFunc(records, func(record history.Record) bool { return !hasNotes(record) }); len(records) > 0 {
-			err = errors.Join(err, i.archive.notes.discardedNotes.Write(segment.Segment, records, nil))
-			i.discarded = append(i.discarded, discardedSegment{segment.Segment, timeline})
-		}
+		err = errors.Join(err, i.archive.notes.discardedNotes.Write(segment.Segment, records, nil))
+		i.discarded = append(i.discarded, discardedSegment{segment.Segment, timeline, true})
 	}
 	return err
 }
 
-func hasNotes(record history.Record) bool {
-	return slices.ContainsFunc(record.Items, func(item history.Item) bool { return len(item.Note) > 0 })
+// reinstateDiscardedFiles writes the history files that the replayed state lists, and that a later restore has discarded.
+func (r *replayer) reinstateDiscardedFiles() (err error) {
+	s, current := r.archive, r.recorder.GetCatalog()
+	for _, segment := range s.history.getCatalog().Discarded {
+		if !segment.IsWhole || !slices.Contains(current.Closed, segment.Segment) || s.history.store.HasFile(segment.Segment) {
+			continue
+		}
+		// After damage, the restore reports the history file as missing.
+		if records, readErr := s.notes.discardedNotes.Read(segment.Segment); readErr == nil {
+			err = errors.Join(err, s.history.store.Write(segment.Segment, records, current.Erasures))
+		}
+	}
+	return err
 }
 
 // removeErasedNotes reports whether it has changed records. Entry counts of two histories are not comparable, so an erasure

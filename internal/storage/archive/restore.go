@@ -91,6 +91,9 @@ func (w *Writer) Restore(ctx context.Context, options RestoreOptions) (*Restored
 	if err := forEachShard(replayers, func(r *replayer) error { return r.advance(ctx, nil) }); err != nil {
 		return nil, err
 	}
+	if err := forEachShard(replayers, (*replayer).reinstateDiscardedFiles); err != nil {
+		return nil, err
+	}
 	newestGeneration := w.manifest.RestoredGeneration
 	var bases []*restoreBase
 	for _, r := range replayers {

@@ -17,7 +17,7 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-var untilSeedCount = flag.Uint64("until-seeds", 3, "number of seeds of TestSeededRestoresToATimeGiveItsBalances")
+var untilSeedCount = flag.Uint64("until-seeds", 8, "number of seeds of TestSeededRestoresToATimeGiveItsBalances")
 
 func (c *testCluster) listBalances() map[payword.AccountID]protocol.Balance {
 	balances := map[payword.AccountID]protocol.Balance{}
