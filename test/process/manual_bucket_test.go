@@ -139,10 +139,13 @@ func (p *production) measureBucket(duration time.Duration) {
 	startCount, start := countRedemptions(), time.Now()
 	startRequests, _ := readBackupMetric(address, "chunkpay_bucket_requests_total")
 	var lags []float64
+	var maxArchiveLag float64
 	for ; time.Since(start) < duration; time.Sleep(100 * time.Millisecond) {
 		lag, isKnown := readBackupMetric(address, "chunkpay_bucket_lag_seconds")
 		testutil.RequireEqual(t, "presence of the lag", isKnown, true)
 		lags = append(lags, lag)
+		archiveLag, _ := readBackupMetric(address, "chunkpay_archive_lag_seconds")
+		maxArchiveLag = max(maxArchiveLag, archiveLag)
 	}
 	endRequests, _ := readBackupMetric(address, "chunkpay_bucket_requests_total")
 	elapsed := time.Since(start)
@@ -150,6 +153,7 @@ func (p *production) measureBucket(duration time.Duration) {
 	t.Logf("at %.0f operations a second, the bucket had %.0f requests an hour, and a lag of %.1f s (median), %.1f s (p99) and %.1f s (maximum)",
 		2*float64(countRedemptions()-startCount)/elapsed.Seconds(), (endRequests-startRequests)/elapsed.Hours(),
 		lags[len(lags)/2], lags[len(lags)*99/100], lags[len(lags)-1])
+	t.Logf("the working copy had a lag of at most %.1f s", maxArchiveLag)
 }
 
 // runTimedScript is runScript, and logs the duration of the step with name.

@@ -92,7 +92,9 @@ func (s *session) writeRecords(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	checkpointRequests := make(chan struct{}, 1)
 	group.Go(func() error {
-		for sleep.For(ctx, pacing.FindAlignedDelay(time.Now().Add(-tailOffset), tailInterval)) == nil {
+		// A tail that takes longer than the interval is followed by the next one at once.
+		for start := time.Now(); sleep.For(ctx, pacing.FindAlignedDelay(start.Add(-tailOffset), tailInterval)-time.Since(start)) == nil; {
+			start = time.Now()
 			needsCheckpoint, err := s.writeTail(ctx)
 			if err != nil {
 				return err

@@ -148,7 +148,7 @@ func (s *session) writeTail(ctx context.Context) (needsCheckpoint bool, _ error)
 	if err != nil || len(builder.files) == 0 {
 		return needsCheckpoint, err
 	}
-	if err := builder.uploadExtents(ctx); err != nil {
+	if err := builder.uploadExtents(ctx, transferConcurrency); err != nil {
 		return false, err
 	}
 	for key := range listDataKeys(builder.files) {
@@ -187,7 +187,7 @@ func (s *session) writeCheckpoint(ctx context.Context) error {
 		builder.addExtents(entry, file.Content, file.Size)
 	}
 	if err == nil {
-		err = builder.uploadExtents(ctx)
+		err = builder.uploadExtents(ctx, s.selectCheckpointConcurrency())
 	}
 	if err != nil {
 		return err
@@ -199,6 +199,15 @@ func (s *session) writeCheckpoint(ctx context.Context) error {
 	header.Files = builder.files
 	s.rememberCheckpoint(&header)
 	return s.deleteGarbage(ctx, sequence, garbage)
+}
+
+func (s *session) selectCheckpointConcurrency() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.copiedSizes == nil {
+		return transferConcurrency
+	}
+	return backgroundConcurrency
 }
 
 // captureCheckpoint captures the files between two tails, so that the later tails extend that state.

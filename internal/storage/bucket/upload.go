@@ -11,8 +11,13 @@ import (
 	"github.com/novellastream/chunkpay/internal/storage/archive"
 )
 
-// transferConcurrency is the number of objects that one upload or download has in flight.
-const transferConcurrency = 8
+const (
+	// transferConcurrency is the number of objects that one upload or download has in flight.
+	transferConcurrency = 8
+	// backgroundConcurrency replaces it for a checkpoint that runs beside tails. A checkpoint has a minute of
+	// entries, and would otherwise take half of the bandwidth and the cores from the tails, which decide the lag.
+	backgroundConcurrency = 2
+)
 
 // sizeLimits divides files into objects. Tests lower them.
 type sizeLimits struct {
@@ -73,9 +78,9 @@ func (b *recordBuilder) addExtents(entry fileRecord, input io.ReaderAt, end int6
 }
 
 // uploadExtents writes the new objects, and completes their extents.
-func (b *recordBuilder) uploadExtents(ctx context.Context) error {
+func (b *recordBuilder) uploadExtents(ctx context.Context, concurrency int) error {
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.SetLimit(transferConcurrency)
+	group.SetLimit(concurrency)
 	for _, upload := range b.uploads {
 		group.Go(func() error { return b.uploadExtent(groupCtx, upload) })
 	}
