@@ -194,6 +194,9 @@ type renditionRange struct {
 
 // planProbe returns the size of the probe that is due, or 0.
 func (b *bandwidthEstimator) planProbe(renditions renditionRange, now time.Time) int {
+	if b.sampledAt.IsZero() {
+		b.sampledAt = now // A title that starts from the cache is spared the origin at first.
+	}
 	rate, sufficientRate := b.getEstimate().BytesPerSecond, sufficientRateFactor*renditions.topRate
 	mayRise := rate < sufficientRate
 	arePeersFaster := b.peakPeerRate > jumpFactor*max(b.knownPeerRatio, 1)*rate
@@ -201,7 +204,7 @@ func (b *bandwidthEstimator) planProbe(renditions renditionRange, now time.Time)
 	case b.pendingProbeSize > 0 && now.Sub(b.sampledAt) < maxProbeInterval:
 		return 0 // The last probe has failed, or is still in progress.
 	// A player averages its samples, so it rises sooner if they are well above what it needs.
-	case b.isRising && rate < 2*sufficientRate, mayRise && arePeersFaster:
+	case b.isRising && rate < 2*sufficientRate, mayRise && rate > 0 && arePeersFaster:
 		b.pendingProbeSize = largeProbeSize
 	case (mayRise || renditions.mayFall) && now.Sub(b.sampledAt) >= interval:
 		b.pendingProbeSize, b.probeInterval = manifest.ChunkSize, min(2*interval, maxProbeInterval)
