@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/viewer/pairing"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -20,8 +21,12 @@ import (
 // election. Such a Peer instead holds a blocked read until a lead time of its own
 // before the chunk is urgent, so the viewer with the longest lead fetches it first.
 
-// playheadPauseTimeout is the time after which a constant playhead means a pause.
-const playheadPauseTimeout = 2 * time.Second
+const (
+	// playheadPauseTimeout is the time after which a constant playhead means a pause.
+	playheadPauseTimeout = 2 * time.Second
+	// unsuppliedTimeout is how long after a change of title a Peer waits for its kept uploaders before it seeds.
+	unsuppliedTimeout = 3 * time.Second
+)
 
 // seederElection decides whether the Peer fetches chunks from the origin before they are urgent.
 type seederElection struct {
@@ -32,6 +37,8 @@ type seederElection struct {
 
 	// seeding is true while the Peer fills its read-ahead from the origin.
 	seeding bool
+	// handedOverAt is when the Peer took over from an earlier one, or zero.
+	handedOverAt time.Time
 	// hasNearbyUploader is true if the last candidates included a neighbour that can upload the stream.
 	hasNearbyUploader bool
 }
@@ -44,6 +51,19 @@ func (e *seederElection) electSeederLocked(candidates []client.Candidate, now ti
 	if !e.env.window.playheadMovedAt.IsZero() {
 		e.hasNearbyUploader = e.includesNearbyUploaderLocked(candidates)
 	} else if e.downloader.isBufferLowLocked(now) && shouldSeed(self, candidates, e.env.getStreamKbpsLocked(), e.env.window.getNeighbourRadius()) {
+		e.seeding = true
+	}
+}
+
+// electAfterHandOverLocked makes the Peer a seeder if it heads a group of kept pairs: it has downloaders, but no uploader
+// delivers. Such a group starts a title together, and neither the tracker nor the spare capacity shows who is first.
+func (e *seederElection) electAfterHandOverLocked(now time.Time) {
+	if elapsed := now.Sub(e.handedOverAt); elapsed < unsuppliedTimeout || elapsed > pairing.KeptTimeout {
+		return
+	}
+	isUnsupplied := e.env.statistics.PeerBytes == 0 && e.downloader.countRequestsLocked() == 0
+	canUpload := len(e.uploader.sinks) > 0 && e.uploader.getUploadRateLocked() >= 1000*int64(e.env.getStreamKbpsLocked())
+	if isUnsupplied && canUpload && e.env.window.playheadMovedAt.IsZero() {
 		e.seeding = true
 	}
 }

@@ -135,6 +135,7 @@ func (c *Connection) inheritLocked(next *Peer) {
 		next.mutex.Lock()
 		next.downloader.handover, next.exclusions = c.inheritance.pairs, c.inheritance.exclusions
 		next.filterEvidence = c.inheritance.filterEvidence
+		next.election.handedOverAt = time.Now()
 		next.announcer.quietUntil = time.Now().Add(client.ExchangeInterval)
 		next.mutex.Unlock()
 	}

@@ -298,3 +298,16 @@ func TestHandOverClosesAPeerThatHasNoSharedConnection(t *testing.T) {
 		testutil.RequireEqual(t, "the chain is closed", s.listChains()[0].Closed, true)
 	})
 }
+
+// Both start the episode together, so the uploader has nothing in time unless it reads ahead from the origin.
+func TestHeadOfAGroupOfKeptPairsSeedsTheNextTitle(t *testing.T) {
+	runSwarm(t, func(t *testing.T, s *swarm) {
+		e := s.startSeries(true, Config{}, Config{})
+		e.uploader.config.Settings.SpendingLimit = 1 // It never asks the tracker, whose reply could elect it too.
+		e.uploader.changeTitle(e.second, 0)
+		e.downloader.changeTitle(e.second, 0)
+		time.Sleep(unsuppliedTimeout + 2*time.Second)
+		testutil.RequireEqual(t, "the uploader has read far ahead", e.uploader.Statistics().BufferedTime > DefaultReadAhead/2, true)
+		e.requireKeptPair()
+	})
+}

@@ -206,5 +206,6 @@ func (p *Peer) maintainLocked(now time.Time) {
 	p.downloader.maintainSourcesLocked(now)
 	p.announcer.announceLocked(now)
 	p.downloader.updatePairsLocked(now)
+	p.election.electAfterHandOverLocked(now)
 	p.scheduler.scheduleLocked(now)
 }

@@ -30,6 +30,9 @@ func (d *downloader) updatePairsLocked(now time.Time) {
 	if d.planner == nil {
 		return
 	}
+	if d.env.window.started {
+		d.planner.RecordTrack(d.env.window.cursor.Track, now)
+	}
 	if handover := d.handover; handover != nil && d.canOfferLocked(now) {
 		d.handover = nil
 		d.planner.Adopt(handover, d.env.policy.MinSources, now)

@@ -17,16 +17,16 @@ func TestUplinkDelayIsTheLowestBoundOfAllPaths(t *testing.T) {
 		samples       []sample
 		expectedDelay int
 	}{
-		"one path":                                {[]sample{{1, 0, 40, 90, 0}}, 50},
+		"one path": {[]sample{{1, 0, 40, 90, 0}}, 50},
 		"a clear path beside a downloader's load": {[]sample{{1, 50, 60, 62, 0}, {2, 0, 40, 90, 0}}, 2},
-		"an old sample":                           {[]sample{{1, 150, 60, 62, 0}, {2, 0, 40, 90, 0}}, 50},
-		"one timestamp":                           {[]sample{{1, 0, 40, 90, 50}}, 50},
-		"two timestamps of one account":           {[]sample{{1, 50, 40, 90, 50}, {1, 0, 40, 90, 50}}, 50},
-		"a timestamp that another contradicts":    {[]sample{{1, 50, 40, 90, 50}, {2, 0, 40, 90, 5}}, 45},
-		"a queue on the device's downlink":        {[]sample{{1, 50, 40, 90, 50}, {2, 0, 40, 90, 48}}, 2},
-		"timestamps beyond maxReturnDelay":        {[]sample{{1, 50, 40, 340, 300}, {2, 0, 40, 340, 300}}, 240},
-		"a pair that began behind a queue":        {[]sample{{1, 50, 40, 240, 0}, {2, 0, 240, 240, 0}}, 160},
-		"a baseline beyond maxBaseline":           {[]sample{{1, 0, 400, 400, 0}}, 240},
+		"an old sample":                        {[]sample{{1, 150, 60, 62, 0}, {2, 0, 40, 90, 0}}, 50},
+		"one timestamp":                        {[]sample{{1, 0, 40, 90, 50}}, 50},
+		"two timestamps of one account":        {[]sample{{1, 50, 40, 90, 50}, {1, 0, 40, 90, 50}}, 50},
+		"a timestamp that another contradicts": {[]sample{{1, 50, 40, 90, 50}, {2, 0, 40, 90, 5}}, 45},
+		"a queue on the device's downlink":     {[]sample{{1, 50, 40, 90, 50}, {2, 0, 40, 90, 48}}, 2},
+		"timestamps beyond maxReturnDelay":     {[]sample{{1, 50, 40, 340, 300}, {2, 0, 40, 340, 300}}, 240},
+		"a pair that began behind a queue":     {[]sample{{1, 50, 40, 240, 0}, {2, 0, 240, 240, 0}}, 160},
+		"a baseline beyond maxBaseline":        {[]sample{{1, 0, 400, 400, 0}}, 240},
 	} {
 		var estimator uplinkDelayEstimator
 		var delay time.Duration

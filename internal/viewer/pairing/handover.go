@@ -1,6 +1,7 @@
 package pairing
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 )
@@ -16,6 +17,9 @@ const (
 	KeptPollInterval = 100 * time.Millisecond
 	// expectedDelay replaces overdueDelay for a kept pair whose uploader expects to start the same title.
 	expectedDelay = 15 * time.Second
+	// The origin serves the first 15 s of a title, and a whole audience may start it together. So a viewer that needs
+	// the tracker after all asks it at a uniform time within maxSearchDelay.
+	maxSearchDelay = 15 * time.Second
 )
 
 // Handover is what the Planner of one title leaves to that of the next.
@@ -48,6 +52,7 @@ func (p *Planner) HandOver() *Handover {
 // reports the outcome as that of an offer.
 func (p *Planner) Adopt(handover *Handover, slotCount int, now time.Time) {
 	p.churn = handover.churn
+	p.delaySearch(rand.N(maxSearchDelay), now)
 	pairs := slices.Clone(handover.Pairs)
 	for _, hadSlot := range []bool{true, false} {
 		pairs = slices.DeleteFunc(pairs, func(pair *Pair) bool {

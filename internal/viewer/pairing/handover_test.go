@@ -47,12 +47,46 @@ func TestSlotWaitsOnlyForAnUploaderThatExpectsTheTitle(t *testing.T) {
 			}
 			if testCase.expectedDelay > 0 {
 				f.advance(testCase.expectedDelay)
-				testutil.RequireEqual(t, "searches within the delay", f.searchCount, 0)
+				testutil.RequireEqual(t, "slots within the delay", f.planner.CountSlots(f.now), 3)
 			}
 			f.advance(time.Millisecond)
-			testutil.RequireEqual(t, "searches after the delay", f.searchCount, 1)
+			testutil.RequireEqual(t, "slots after the delay", f.planner.CountSlots(f.now), 0)
 		})
 	}
+}
+
+func TestSearchesAfterAChangeOfTitleAreSpread(t *testing.T) {
+	const viewerCount = 200
+	var earlyCount int
+	for range viewerCount {
+		f := newFixture(t, 3)
+		f.planner.Adopt(new(Handover), 3, f.now)
+		f.advance(maxSearchDelay / 2)
+		earlyCount += f.joinCount
+		f.advance(maxSearchDelay / 2)
+		testutil.RequireEqual(t, "joins", f.joinCount, 1)
+	}
+	// The bounds are 7 standard deviations from the mean.
+	if earlyCount < viewerCount/4 || earlyCount > 3*viewerCount/4 {
+		t.Errorf("%d of %d viewers searched within half of maxSearchDelay, expected about half", earlyCount, viewerCount)
+	}
+}
+
+func TestPlayerThatClimbsThroughRenditionsSearchesOnlyAtTheFirstAndTheLast(t *testing.T) {
+	f := newFixture(t, 3)
+	switchTrack := func(track uint16, duration time.Duration) {
+		f.planner.Restart()
+		f.planner.RecordTrack(track, f.now)
+		f.advance(duration)
+	}
+	for track := range uint16(4) {
+		switchTrack(track, time.Second)
+	}
+	testutil.RequireEqual(t, "joins during the climb", f.joinCount, 1)
+	f.advance(climbTime)
+	testutil.RequireEqual(t, "joins after the climb", f.joinCount, 2)
+	switchTrack(0, 0)
+	testutil.RequireEqual(t, "joins after a later drop", f.joinCount, 3)
 }
 
 func TestResumedStandbyPairTakesTheSlotOfALaterUploader(t *testing.T) {

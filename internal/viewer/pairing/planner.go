@@ -37,9 +37,14 @@ type Planner struct {
 
 	introductions introductions
 	tracker       trackerSearch
-	funds         funds
-	churn         churnEstimate
-	local         localSearch
+	// Before searchNotBefore, a search only joins a frame that leaves anyway.
+	searchNotBefore time.Time
+	// track has been played since trackStartedAt, which is zero before RecordTrack.
+	track          uint16
+	trackStartedAt time.Time
+	funds          funds
+	churn          churnEstimate
+	local          localSearch
 }
 
 // NewPlanner returns a Planner with no pairs.

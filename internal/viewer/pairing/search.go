@@ -58,6 +58,8 @@ func (p *Planner) search(now time.Time) {
 	isExhausted = isExhausted && (t.wasSymmetric || !isSymmetric)
 	switch {
 	case t.isPending(now):
+	case now.Before(p.searchNotBefore):
+		p.service.FindPeersLater(trackerCandidateCount)
 	case chainCount == 0 && (isExhausted || t.interval > client.ExchangeInterval/2):
 		p.service.FindPeersLater(trackerCandidateCount)
 	case now.Sub(t.searchedAt) >= t.interval:
@@ -81,6 +83,13 @@ func (p *Planner) AddTrackerCandidates(candidates []client.Candidate, hasCrowd b
 	// A new swarm gains uploaders quickly, so a second search may succeed.
 	isForming := len(candidates) < trackerCandidateCount && t.interval <= searchTimeout
 	t.isExhausted = usableCount < ampleCandidateCount && !hasCrowd && !isForming
+}
+
+// delaySearch keeps searches from forcing a frame within delay.
+func (p *Planner) delaySearch(delay time.Duration, now time.Time) {
+	if notBefore := now.Add(delay); notBefore.After(p.searchNotBefore) {
+		p.searchNotBefore = notBefore
+	}
 }
 
 // ResetSearch allows a search at once, as after a new connection to a gateway.
