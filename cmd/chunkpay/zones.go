@@ -75,7 +75,7 @@ func validateAddedNode(node config.Node) error {
 
 // validateAddressHost leaves an address that is not host:port to the validation of the configuration.
 func validateAddressHost(address string) error {
-	if host, _, err := net.SplitHostPort(address); err == nil && host != "" {
+	if host, _, err := net.SplitHostPort(address); err == nil && host != "" && config.ValidateHost(host) == nil {
 		return config.ValidateNewHost(host)
 	}
 	return nil

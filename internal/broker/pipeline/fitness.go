@@ -78,7 +78,7 @@ func (p *Pipeline) TakeLocalDelay() time.Duration {
 func (p *Pipeline) BroadcastDelayReport(report wire.DelayReport) {
 	packet := wire.AppendPacket(nil, wire.PacketDelayReport, codec.Append(nil, &report))
 	p.broadcast(func(c *connection) {
-		if c.kind == kindPrivileged {
+		if c.kind == kindPrivileged && c.acceptsExtensions {
 			c.send(packet)
 		}
 	})
@@ -93,7 +93,7 @@ func (p *Pipeline) SetTrackerRank(rank uint8) {
 
 // sendTrackerRank needs Pipeline.connectionMutex.
 func (c *connection) sendTrackerRank() {
-	if c.requestsTracker {
+	if c.requestsTracker && c.acceptsExtensions {
 		c.send(wire.AppendPacket(nil, wire.PacketTrackerRank, []byte{byte(c.pipeline.trackerRank.Load())}))
 	}
 }

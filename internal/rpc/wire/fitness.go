@@ -2,7 +2,7 @@ package wire
 
 import "github.com/novellastream/chunkpay/internal/base/codec"
 
-// Routers of release 0.5.0 ignore these packets, and its brokers send neither.
+// A router of release 0.5.0 ends its connection at an unknown kind, so these need HelloAcceptsExtensions.
 const (
 	// PacketTrackerRank holds the rank of the broker's tracker in 1 byte. Gateways use the available trackers
 	// of the lowest rank. A broker sends it before PacketTrackerReady, and after every change. The default is 0.
