@@ -30,7 +30,7 @@ type Internet struct {
 }
 
 // viewersPerShard keeps a shard busy for about a third of the time.
-const viewersPerShard = 500
+const viewersPerShard = 150
 
 // New returns the Internet of source, which must have a network. Nothing moves until Run is
 // called. recordLag receives samples of how much later than simulated a message was read, which
