@@ -19,7 +19,7 @@ func TestAnnouncementFollowsSettingsAndSuspension(t *testing.T) {
 			return announce
 		}
 		testutil.RequireEqual(t, "position", readAnnounce().Position, 7)
-		testutil.RequireEqual(t, "initial SpareKbps", readAnnounce().SpareKbps, initialRate/1000)
+		testutil.RequireEqual(t, "initial SpareKbps", readAnnounce().SpareKbps, assumedCapacity/1000)
 		uploader.setUploadCap(0)
 		testutil.RequireEqual(t, "SpareKbps without uploads", readAnnounce().SpareKbps, 0)
 		uploader.Suspend()

@@ -11,11 +11,13 @@ const (
 	targetDelay = 15 * time.Millisecond
 	// The rates are in bit/s.
 	initialRate, minRate = 2e6, 250e3
+	// assumedCapacity is that of a link which has not met a queue yet.
+	assumedCapacity = 5e6
 	// A cut keeps between minCutFactor and maxCutFactor of the rate, less with more delay.
 	minCutFactor, maxCutFactor = 0.5, 0.87
 	halvingDelay               = 200 * time.Millisecond
 	// After a queue, the rate returns to safeFraction of the proven rate, and doubles twice a second on the way.
-	safeFraction, recoveryGrowth = 0.9, 2 * math.Ln2
+	safeFraction, recoveryGrowth = 0.95, 2 * math.Ln2
 	// Above that, its growth per second starts at slowGrowth and doubles each second, up to
 	// fastGrowth, which doubles the rate each second and also applies before the first queue.
 	slowGrowth, fastGrowth = 0.025, math.Ln2
@@ -23,6 +25,8 @@ const (
 	// Each further such queue delays it by growthTimeStep, down to minGrowthTime, until the proven rate rises by gainFactor.
 	firstGrowthTime, growthTimeStep, minGrowthTime = 2 * time.Second, 4 * time.Second, -6 * time.Second
 	gainFactor                                     = 1.15
+	// capacityLifetime exceeds the longest time between two such queues on a saturated link.
+	capacityLifetime = 15 * time.Second
 	// A recovery has succeeded once the link has carried recoveredFraction of the proven rate again.
 	// If a queue precedes that, only failedRecoveryFactor of the proven rate remains.
 	recoveredFraction, failedRecoveryFactor = 0.75, 0.7
@@ -30,7 +34,7 @@ const (
 	// A shorter interruption of a queue than minClearTime does not end it.
 	maxOwnQueueTime, minClearTime = 700 * time.Millisecond, 280 * time.Millisecond
 	// Each queue that follows growth leaves provenRateDecay of the proven rate, so that too high a value does not last.
-	provenRateDecay = 0.96
+	provenRateDecay = 0.97
 	// A cut drains a queue by at most maxDrainSlope of the time that passes.
 	maxDrainSlope = 0.6
 	// At a rate far below retryRate, every request would miss its deadline, so no chunk is
@@ -55,6 +59,8 @@ type rateController struct {
 	// provenRate is the highest throughput without a queue, or 0. limitingRate is its value at the last queue
 	// that the growth caused.
 	provenRate, limitingRate float64
+	// limitedAt is the time of the last such queue that followed no gain.
+	limitedAt time.Time
 	// growthTime is the position in the schedule of the growth, and restartTime where it last began.
 	growthTime, restartTime time.Duration
 	// isRecovering is set from a queue until the link has carried the proven rate again.
@@ -104,6 +110,19 @@ func (c *rateController) getSafeRate() float64 {
 // isYielding reports whether the rate has been cut, and has not returned.
 func (c *rateController) isYielding() bool {
 	return c.episode.rateBefore > 0 || c.isRecovering && c.rate < c.getSafeRate()
+}
+
+// estimateCapacity returns the rate that the link can sustain. Before the first queue, the rate is only
+// what has been needed so far. At the link's limit it varies, which would look like spare capacity.
+func (c *rateController) estimateCapacity(now time.Time) float64 {
+	switch {
+	case c.queuedSince.IsZero():
+		return max(c.getRate(), assumedCapacity)
+	case now.Sub(c.limitedAt) < capacityLifetime:
+		return c.getSafeRate()
+	default:
+		return c.getRate()
+	}
 }
 
 func (c *rateController) getGrowth() float64 {
@@ -211,7 +230,7 @@ func (c *rateController) followEpisode(delay time.Duration, sample delaySample, 
 	}
 	isLong := now.Sub(c.queuedSince) > maxOwnQueueTime+2*sample.roundTrip
 	if episode.followsGrowth {
-		c.learnFromGrowth(isLong || hasEndedAbruptly)
+		c.learnFromGrowth(isLong || hasEndedAbruptly, now)
 	}
 	if isLong {
 		c.restartTime, c.growthTime = firstGrowthTime, max(c.growthTime, firstGrowthTime)
@@ -220,7 +239,7 @@ func (c *rateController) followEpisode(delay time.Duration, sample delaySample, 
 }
 
 // learnFromGrowth slows the growth after a queue that it may have caused.
-func (c *rateController) learnFromGrowth(hasOtherCause bool) {
+func (c *rateController) learnFromGrowth(hasOtherCause bool, now time.Time) {
 	hasGained := c.provenRate > gainFactor*c.limitingRate
 	c.provenRate = max(provenRateDecay*min(c.provenRate, c.episode.rateBefore), minRate)
 	switch {
@@ -231,6 +250,7 @@ func (c *rateController) learnFromGrowth(hasOtherCause bool) {
 	case hasOtherCause:
 		c.restartGrowth(min(c.growthTime, firstGrowthTime))
 	default:
+		c.limitedAt = now
 		c.restartGrowth(max(c.restartTime-growthTimeStep, minGrowthTime))
 	}
 }

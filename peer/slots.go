@@ -185,7 +185,7 @@ func (u *uploader) computeReclaimableKbpsLocked(now time.Time) uint16 {
 	}
 	rate := u.reclaimableBits.add(0, usageTimeConstant, now)
 	if u.countSlotsLocked() >= u.getMaxSinksLocked() {
-		rate += float64(u.getSpareUploadLocked(now))
+		rate += float64(u.getSpareUploadLocked())
 	}
 	return uint16(min(rate/1000, math.MaxUint16))
 }

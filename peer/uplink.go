@@ -87,9 +87,15 @@ func (u *Uplink) getState(limit int64, now time.Time) (rate, usage int64) {
 	return u.getRateLocked(limit), int64(u.usedBits.add(0, usageTimeConstant, now))
 }
 
-// MeasureRate returns the rate under a cap of limit, and the part of it that is unused, in bit/s.
+// MeasureRate returns the rate that the link can sustain under a cap of limit, and the part of it that is unused, in bit/s.
 func (u *Uplink) MeasureRate(limit int64) (rate, spareRate int64) {
-	rate, usage := u.getState(limit, time.Now())
+	now := time.Now()
+	rate, usage := u.getState(limit, now)
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if !u.FixedRate {
+		rate = min(int64(u.controller.estimateCapacity(now)), limit)
+	}
 	return rate, max(rate-usage, 0)
 }
 

@@ -31,8 +31,8 @@ func (u *uploader) computeSpareKbpsLocked(now time.Time) uint32 {
 	if u.countSlotsLocked() >= u.getMaxSinksLocked() {
 		return 0
 	}
-	capacityKbps := float64(u.getUploadRateLocked()) / 1000
-	spareKbps := float64(u.getSpareUploadLocked(now)) / 1000
+	rate, spareRate := u.link.MeasureRate(u.env.settings.UploadBitsPerSecond)
+	capacityKbps, spareKbps := float64(rate)/1000, float64(spareRate)/1000
 	for _, s := range u.sinks {
 		if s.state != pairDraining && now.Sub(s.stateSince) < usageTimeConstant {
 			spareKbps -= newSinkKbps
@@ -79,9 +79,9 @@ func (u *uploader) getUploadRateLocked() int64 {
 }
 
 // getSpareUploadLocked returns the part of the link's rate that no Peer is using.
-func (u *uploader) getSpareUploadLocked(now time.Time) int64 {
-	rate, usage := u.link.getState(u.env.settings.UploadBitsPerSecond, now)
-	return max(rate-usage, 0)
+func (u *uploader) getSpareUploadLocked() int64 {
+	_, spareRate := u.link.MeasureRate(u.env.settings.UploadBitsPerSecond)
+	return spareRate
 }
 
 // getMaxSinksLocked returns the number of upload slots, which is 0 while uploads are off.
@@ -94,5 +94,6 @@ func (u *uploader) getMaxSinksLocked() int {
 	}
 	countSlots := func(rate int64) int { return int(min(minSinkSlots+rate/sinkSlotBitsPerSecond, maxSinkSlots)) }
 	// A lower rate admits fewer downloaders, but only a lower cap drops any.
-	return max(countSlots(u.getUploadRateLocked()), min(u.countSlotsLocked(), countSlots(u.env.settings.UploadBitsPerSecond)))
+	rate, _ := u.link.MeasureRate(u.env.settings.UploadBitsPerSecond)
+	return max(countSlots(rate), min(u.countSlotsLocked(), countSlots(u.env.settings.UploadBitsPerSecond)))
 }
