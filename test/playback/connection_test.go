@@ -4,13 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/config/auth"
 	"github.com/novellastream/chunkpay/peer"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 func TestConnection(t *testing.T) {
@@ -18,6 +21,7 @@ func TestConnection(t *testing.T) {
 	f := startFixture(t)
 	for name, run := range map[string]func(*testing.T, *fixture){
 		"TitlesInARowPayAndEarnOnOneConnection":  testTitlesInARowPayAndEarnOnOneConnection,
+		"PairFollowsOnlyIntoAnAllowedTitle":      testPairFollowsOnlyIntoAnAllowedTitle,
 		"ChangeOfTitleInAnOutageLosesNoEarnings": testChangeOfTitleInAnOutageLosesNoEarnings,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -71,6 +75,42 @@ func testTitlesInARowPayAndEarnOnOneConnection(t *testing.T, f *fixture) {
 	for _, connection := range []*peer.Connection{uploading, downloading} {
 		testutil.RequireEqual(t, "connection count", connection.Client().Stats().Connections, 1)
 	}
+}
+
+// Each login token lists one title. The downloader's site allows the second episode, and not the third.
+func testPairFollowsOnlyIntoAnAllowedTitle(t *testing.T, f *fixture) {
+	var episode atomic.Int64
+	formatEpisode := func(number int64) string { return fmt.Sprint(formatSwarm(t), number) }
+	uploading := f.connectApp(t, "uploader", func() string { return formatEpisode(episode.Load()) })
+	downloading := f.connectApp(t, "downloader", func() string { return formatEpisode(min(episode.Load(), 1)) })
+	startEpisode := func(number int64) (uploader, downloader *viewer) {
+		episode.Store(number)
+		options := viewerOptions{connection: uploading, swarm: formatEpisode(number), settings: peer.Settings{UploadBitsPerSecond: fastUpload}}
+		uploader = f.startViewer(t, "uploader", options)
+		uploader.play(0, chunkCount)
+		uploader.waitFor(chunkCount-1, "the uploader has a ticket", func(peer.Statistics) bool {
+			return number == 0 || slices.ContainsFunc(uploading.Client().ListGeneratorTickets(), func(ticket *client.Ticket) bool {
+				return ticket.Ticket.Title == protocol.DigestTitle(formatEpisode(number))
+			})
+		})
+		uploading.Client().FlushAnnounce()
+		return uploader, f.startViewer(t, "downloader", viewerOptions{connection: downloading, swarm: formatEpisode(number)})
+	}
+	changeTitle := func(uploader, downloader *viewer, number int64) (*viewer, *viewer) {
+		downloader.HandOver()
+		uploader.HandOver()
+		return startEpisode(number)
+	}
+	uploader, downloader := startEpisode(0)
+	downloader.waitForPeerChunks(0, 1)
+	uploader, downloader = changeTitle(uploader, downloader, 1)
+	downloader.waitForPeerChunks(0, 1)
+	testutil.RequireEqual(t, "OfferCount in the allowed title", downloader.Statistics().OfferCount, 0)
+
+	uploader, downloader = changeTitle(uploader, downloader, 2)
+	downloader.waitFor(0, "its ticket is refused", func(peer.Statistics) bool { return downloading.Client().TicketRefusal() != nil })
+	testutil.RequireEqual(t, "chunks from peers in the forbidden title", downloader.play(0, chunkCount), 0)
+	testutil.RequireEqual(t, "UploadedBytes", uploader.Statistics().UploadedBytes, 0)
 }
 
 func testChangeOfTitleInAnOutageLosesNoEarnings(t *testing.T, f *fixture) {
