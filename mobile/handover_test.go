@@ -48,7 +48,8 @@ func TestAppsAndWatchKeepTheirPairsInTheNextEpisode(t *testing.T) {
 	testutil.RequireEqual(t, "caches while the first episode is served", countCaches(uploaderConfig), 2)
 	appURL = testutil.Must(app.Open(second))
 	firstURL := desktopURL
-	response := testutil.Must(http.Get(strings.TrimSuffix(firstURL, "master.m3u8") + "chunkpay.next/second/"))
+	response, err := http.Get(strings.TrimSuffix(firstURL, "master.m3u8") + "chunkpay.next/second/")
+	testutil.RequireNoError(t, err)
 	testutil.RequireNoError(t, response.Body.Close())
 	desktopURL = response.Request.URL.String()
 	waitForPeerBytes("both buy the second episode")

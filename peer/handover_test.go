@@ -10,6 +10,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/viewer/pairing"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 	"github.com/novellastream/chunkpay/test/fakeservice"
 )
 
@@ -225,6 +226,10 @@ func TestEarlierPeerStopsUploading(t *testing.T) {
 			e.uploader.config.Settings.CacheSize = uploaderLead * ladderChunkSize
 			e.uploader.startTitle(e.second, uploaderLead)
 		}, 2 * time.Second},
+		"the operator switches peers off": {func(e *series) {
+			welcome := e.uploader.connection.welcome
+			e.Update(func() { e.Conns[1].Push(&protocol.Welcome{Account: welcome.Account, Parameters: welcome.Parameters}) })
+		}, time.Second},
 		"the connection is suspended": {func(e *series) { e.uploader.connection.Suspend() }, time.Second},
 		"the connection closes":       {func(e *series) { testutil.RequireNoError(e.t, e.uploader.connection.Close(e.t.Context())) }, 0},
 		"no Peer follows":             {func(*series) {}, pairing.KeptTimeout},
@@ -286,6 +291,18 @@ func TestTicketOfTheCurrentTitleSurvivesTheNextPreparation(t *testing.T) {
 		e.downloader.Client().Disconnect(time.Hour)
 		e.uploader.changeTitle(e.second, uploaderLead)
 		startLadderPlayer(&viewer{next, s, "downloader"}, lowTrack, 0).waitForPlayedPeerChunks(lowTrack)
+	})
+}
+
+func TestHandOverEndsLinger(t *testing.T) {
+	runSwarm(t, func(t *testing.T, s *swarm) {
+		e := s.startSeries(false, Config{}, Config{})
+		e.uploader.stop()
+		testutil.Must(e.uploader.Client().GetBalance(t.Context())) // This frame starts a period.
+		startedAt := time.Now()
+		time.AfterFunc(time.Second, func() { e.uploader.HandOver() })
+		e.uploader.Linger(t.Context())
+		testutil.RequireEqual(t, "seconds of Linger", time.Since(startedAt).Truncate(time.Second), time.Second)
 	})
 }
 

@@ -11,7 +11,7 @@ import (
 // 55 s. Call it when the viewer has finished watching, and call Close when it returns. An audience that
 // leaves in this way needs far less gateway capacity than one that closes at once.
 //
-// It returns early if ctx ends, the settings allow no upload, playback resumes, or the Peer is suspended or closed.
+// It returns early if ctx ends, the settings allow no upload, playback resumes, or the Peer is suspended, handed over or closed.
 func (p *Peer) Linger(ctx context.Context) {
 	if !p.startLingering() {
 		return
@@ -41,5 +41,5 @@ func (p *Peer) startLingering() bool {
 func (p *Peer) isLingering() bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return p.announcer.isLeaving && p.uploader.getMaxSinksLocked() > 0
+	return p.announcer.isLeaving && !p.handedOver && p.uploader.getMaxSinksLocked() > 0
 }
