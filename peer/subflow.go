@@ -105,8 +105,13 @@ func (s *sink) proposeSubflowLocked(now time.Time) {
 	}
 	s.pacer.lateCount = 0
 	rate, usage := u.link.getState(u.env.settings.UploadBitsPerSecond, now)
+	if s.preference == localPreference {
+		// Downloaders in other networks get only what the local ones leave.
+		usage -= int64(u.reclaimableBits.add(0, usageTimeConstant, now))
+	}
 	isOtherWaiting := slices.ContainsFunc(u.queue, func(request queuedRequest) bool {
-		return request.sink != s && request.sink.transfer == nil && request.sink.refusedSince.IsZero()
+		other := request.sink
+		return other != s && other.transfer == nil && other.refusedSince.IsZero() && compareLocality(other, s) <= 0
 	})
 	if !isOtherWaiting && float64(usage-s.pacer.getRate(rate)) < maxOtherUsage*float64(rate) {
 		s.isSubflowProposed = true
@@ -114,14 +119,18 @@ func (s *sink) proposeSubflowLocked(now time.Time) {
 	}
 }
 
-// offerSubflowLocked follows the uploader's proposal, if the Peer needs a higher rate.
+// offerSubflowLocked follows the uploader's proposal, if the Peer needs a higher rate, or would
+// take less from other networks with one.
 func (s *source) offerSubflowLocked(now time.Time) {
 	d, usedCount := s.peer.downloader, 0
 	for _, other := range d.sources {
 		usedCount += other.subflowAttemptCount
 	}
 	transport := s.findSubflowTransportLocked(usedCount)
-	if transport == nil || s.subflowAnswer != nil || !d.isBufferLowLocked(now) {
+	replacesExternal := s.proximity.IsSameNetwork() && slices.ContainsFunc(d.sources, func(other *source) bool {
+		return !other.proximity.IsSameNetwork() && len(other.requests) > 0
+	})
+	if transport == nil || s.subflowAnswer != nil || !d.isBufferLowLocked(now) && !replacesExternal {
 		return
 	}
 	answer, number := make(chan []byte, 1), uint8(s.subflowAttemptCount+1)
