@@ -113,7 +113,7 @@ func (n *Network) finishDiscovery(result discovery, now time.Time) (isNewFailure
 	isNewFailure = result.hasFailed() && !n.result.hasFailed()
 	n.result = result
 	for _, candidates := range result.samples {
-		n.predictor.recordCandidates(candidates, now)
+		n.predictor.recordCandidates(candidates, n.result.reachability.NAT == protocol.NATSymmetric, now)
 	}
 	if result.isIncomplete() {
 		n.retryDelay = min(max(2*n.retryDelay, minRetryDelay), maxRetryDelay)
@@ -171,7 +171,7 @@ func (n *Network) recordCandidates(plan *connectionPlan, candidates []candidate,
 		n.serversFailedAt = now
 	}
 	if plan.stunURLs != nil {
-		n.predictor.recordCandidates(candidates, now)
+		n.predictor.recordCandidates(candidates, n.result.reachability.NAT == protocol.NATSymmetric, now)
 	}
 	hasChanged := !plan.hasEveryFamily(candidates)
 	if hasChanged && plan.mappings != nil {

@@ -108,6 +108,22 @@ func TestPredictedCandidatesHaveThePortsOfTheNewSockets(t *testing.T) {
 	}
 }
 
+func TestSymmetricNATNeedsOnlyAStableAddress(t *testing.T) {
+	for secondAddress, expected := range map[string]string{"203.0.113.7": "[203.0.113.7 2001:db8::2]", "203.0.113.8": "[]"} {
+		var predictor portPredictor
+		for index := range minConfirmations {
+			candidates := gatherBehindNAT(5000+10*index, "203.0.113.7", 9000+index)
+			candidates = append(candidates, parseCandidates(formatCandidate(101, secondAddress, 9100+index, "srflx"))...)
+			predictor.recordCandidates(candidates, true, time.Now())
+		}
+		var addresses []netip.Addr
+		for _, entry := range predictCandidates(predictor.getMappings(time.Now()), parseCandidates(formatHosts(6000))) {
+			addresses = append(addresses, entry.getIP())
+		}
+		testutil.RequireEqual(t, "predicted addresses if the second reply names "+secondAddress, fmt.Sprint(addresses), expected)
+	}
+}
+
 func TestPredictionEndsWhenItIsInDoubt(t *testing.T) {
 	start := time.Now()
 	for _, testCase := range []struct {

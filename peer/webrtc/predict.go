@@ -15,6 +15,9 @@ const (
 	mappingLifetime = 5 * time.Minute
 )
 
+// anyHost is the hostPriority of a symmetric NAT's mapping. No candidate has this priority.
+const anyHost = 0
+
 // portMapping says that a host candidate is reachable at a public address, with its own port.
 type portMapping struct {
 	// hostPriority identifies the host candidate's interface, whose address a browser hides.
@@ -27,7 +30,8 @@ type portMapping struct {
 // Chromium repeats each STUN request every 10 s, for minutes, and a page cannot stop that. But
 // most home routers, and all IPv6 paths, keep a socket's port. The reflexive candidate of a new
 // socket is then known without a request: it is the same public address, with the socket's port.
-// pion uses a separate socket for each request, which it does not repeat, so it never has a mapping.
+// Behind a symmetric NAT a request is needless too, since no peer can use the port that it reveals. The
+// candidate only makes the peer send to that address, which opens the peer's filter, so an old port serves as well.
 type portPredictor struct {
 	mappings          []portMapping
 	confirmationCount int
@@ -36,11 +40,11 @@ type portPredictor struct {
 }
 
 // recordCandidates receives the candidates of a connection that has asked a STUN server.
-func (p *portPredictor) recordCandidates(candidates []candidate, now time.Time) {
+func (p *portPredictor) recordCandidates(candidates []candidate, isSymmetric bool, now time.Time) {
 	if countCandidates(candidates, typeReflexive, anyFamily) == 0 {
 		return
 	}
-	mappings := findMappings(candidates)
+	mappings := findMappings(candidates, isSymmetric)
 	if !areMappingsEqual(mappings, p.mappings) {
 		p.mappings, p.confirmationCount = mappings, 0
 	}
@@ -59,10 +63,19 @@ func (p *portPredictor) getMappings(now time.Time) []portMapping {
 	return p.mappings
 }
 
-// findMappings returns nil unless each reflexive candidate has the port of a host candidate.
-func findMappings(candidates []candidate) (mappings []portMapping) {
+// findMappings returns nil unless each reflexive candidate has the port of a host candidate, or is a symmetric NAT's.
+func findMappings(candidates []candidate, isSymmetric bool) (mappings []portMapping) {
+	if countCandidates(candidates, typeHost, anyFamily) == 0 {
+		return nil // Without a server, this browser would gather nothing.
+	}
+	var symmetricAddress []byte
 	for _, reflexive := range candidates {
-		if reflexive.typeIndex != typeReflexive {
+		if reflexive.typeIndex != typeReflexive || bytes.Equal(reflexive.address, symmetricAddress) {
+			continue
+		}
+		if isSymmetric && reflexive.getFamily() == familyIPv4 && symmetricAddress == nil {
+			symmetricAddress = reflexive.address
+			mappings = append(mappings, portMapping{anyHost, reflexive})
 			continue
 		}
 		host := findOnlyHost(candidates, func(host *candidate) bool { return host.port == reflexive.port })
@@ -103,8 +116,11 @@ func areMappingsEqual(first, second []portMapping) bool {
 // predictCandidates returns the reflexive candidate of each mapping whose host is among candidates.
 func predictCandidates(mappings []portMapping, candidates []candidate) (predicted []candidate) {
 	for _, mapping := range mappings {
-		if host := findOnlyHost(candidates, func(host *candidate) bool { return host.priority == mapping.hostPriority }); host != nil {
+		host := findOnlyHost(candidates, func(host *candidate) bool { return host.priority == mapping.hostPriority })
+		if host != nil {
 			mapping.reflexive.port = host.port
+		}
+		if host != nil || mapping.hostPriority == anyHost {
 			predicted = append(predicted, mapping.reflexive)
 		}
 	}
