@@ -33,8 +33,19 @@ func (p *connectionPlan) hasServerCandidate(candidates []candidate) bool {
 // hasEveryFamily reports whether candidates give an address in each family that the plan expects.
 func (p *connectionPlan) hasEveryFamily(candidates []candidate) bool {
 	lacksIPv4 := p.expectsIPv4 && countCandidates(candidates, typeReflexive, familyIPv4) == 0
-	lacksIPv6 := p.expectsIPv6 && countCandidates(candidates, typeReflexive, familyIPv6) == 0
+	expectsIPv6 := p.expectsIPv6 || p.infersIPv6 && countHiddenHosts(candidates) >= 2
+	lacksIPv6 := expectsIPv6 && countCandidates(candidates, typeReflexive, familyIPv6) == 0
 	return !lacksIPv4 && !lacksIPv6 && len(predictCandidates(p.mappings, candidates)) == len(p.mappings)
+}
+
+// countHiddenHosts counts the multicast DNS names. A browser that hides its addresses has one for each family.
+func countHiddenHosts(candidates []candidate) (count int) {
+	for _, entry := range candidates {
+		if entry.isLocalName {
+			count++
+		}
+	}
+	return count
 }
 
 // waitForCandidates returns the result of readDescription once it has the candidates that

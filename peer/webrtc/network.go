@@ -145,7 +145,7 @@ func (n *Network) planConnection(servers serverChoice, isRelayOnly bool, now tim
 	switch isCurrent := !isForOtherServers && !n.isDiscovering && !n.discoveryStartedAt.Before(n.changedAt); {
 	case !isCurrent:
 		// Nearly every network has IPv4. On one that lacks it, the first connections wait for gatherTimeout.
-		plan.stunURLs, plan.expectsIPv4 = servers.listDefaultSTUNURLs(), true
+		plan.stunURLs, plan.expectsIPv4, plan.infersIPv6 = servers.listDefaultSTUNURLs(), true, true
 	case n.result.hasFailed():
 		plan.stunURLs = servers.listDefaultSTUNURLs()
 	default:

@@ -238,6 +238,13 @@ func TestViewerClaimsToBeBlockedOnlyWhileItsAttemptsFail(t *testing.T) {
 	testutil.RequireEqual(t, "kind after a success", getKind(0), protocol.NATUnknown)
 }
 
+func TestFirstDescriptionOfADualStackBrowserWaitsForIPv6(t *testing.T) {
+	plan, candidates := new(Network).planConnection(serviceOnly, false, time.Now()), gatherBehindNAT(5000, "203.0.113.7", 5000)
+	testutil.RequireEqual(t, "wait with one host and IPv4", plan.findWaitTime(candidates[1:3]), 0)
+	testutil.RequireEqual(t, "wait with two hosts and IPv4", plan.findWaitTime(candidates[:3]), gatherTimeout)
+	testutil.RequireEqual(t, "wait with both families", plan.findWaitTime(candidates), 0)
+}
+
 func TestDescriptionWaitsOnlyForExpectedCandidates(t *testing.T) {
 	const never = time.Hour
 	lines := [...]string{

@@ -72,6 +72,8 @@ type connectionPlan struct {
 	isRelayOnly bool
 	// expectsIPv4 and expectsIPv6 are the address families in which a STUN server should answer.
 	expectsIPv4, expectsIPv6 bool
+	// infersIPv6 is set before a discovery. IPv6 is then expected if the host candidates suggest it.
+	infersIPv6 bool
 	// mappings, if not nil, take the place of the STUN servers.
 	mappings []portMapping
 	// isQuick limits the wait for a server to gatherTimeout, because a longer one has recently been in vain.
