@@ -39,17 +39,19 @@ export function createInternet() {
 function formatRuleset(nat, hostAddress) {
   return `table inet router {
     counter stun {}
+    set contacted { type ipv4_addr; size 1024; flags dynamic; }
     chain input { type filter hook input priority 0; iifname wan meta l4proto udp drop; }
     chain forward {
       type filter hook forward priority 0
       iifname lan udp dport { 7400, 7401 } counter name stun
       ${nat === "blocked" ? "meta l4proto udp drop" : ""}
+      iifname lan add @contacted { ip daddr }
       ct status dnat accept
       iifname wan ct state new drop
     }
     chain prerouting {
       type nat hook prerouting priority -100
-      ${nat === "open" ? `iifname wan meta nfproto ipv4 meta l4proto udp dnat ip to ${hostAddress}` : ""}
+      ${nat === "address-restricted" ? `iifname wan ip saddr @contacted meta l4proto udp dnat ip to ${hostAddress}` : ""}
     }
     chain postrouting {
       type nat hook postrouting priority 100
@@ -69,7 +71,7 @@ export class Home {
   commandPrefix = ["ip", "netns", "exec", this.#namespace];
 
   /**
-   * `nat` is "port-restricted", "symmetric", "open" (a full cone) or "blocked" (no UDP). `families` has 4, 6 or both,
+   * `nat` is "port-restricted", "symmetric", "address-restricted" or "blocked" (no UDP). `families` has 4, 6 or both,
    * and IPv6 is behind a stateful firewall. The host first gets `bridgeCount` bridges, as for containers.
    */
   constructor({ nat = "port-restricted", families = [4], bridgeCount = 0 } = {}) {
