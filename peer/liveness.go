@@ -151,7 +151,8 @@ func (p *Peer) maintainLivenessLocked(now time.Time) {
 		workedAt = m.answeredAt
 	}
 	for _, r := range pairs {
-		if heardAt := r.getHeardAtLocked(); now.Sub(heardAt) >= silentPairTimeout && workedAt.Sub(heardAt) >= silenceThreshold {
+		heardAt := r.getHeardAtLocked()
+		if now.Sub(heardAt) >= silentPairTimeout+r.contendedTime && workedAt.Sub(heardAt) >= silenceThreshold {
 			r.cancel(errSilent)
 		}
 	}

@@ -67,6 +67,8 @@ type pair struct {
 	startedAt time.Time
 	// heardAt is the time of the connection, and then of the last message or piece that has arrived.
 	heardAt time.Time
+	// contendedTime is the time since the last delivery in which a source's requests competed with loads from the origin.
+	contendedTime time.Duration
 	// outbox holds the encoded messages that the writer has not taken.
 	outbox []byte
 	probes probeState

@@ -25,11 +25,13 @@ const (
 	// Each further such queue delays it by growthTimeStep, down to minGrowthTime, until the proven rate rises by gainFactor.
 	firstGrowthTime, growthTimeStep, minGrowthTime = 2 * time.Second, 4 * time.Second, -6 * time.Second
 	gainFactor                                     = 1.15
+	// After a queue of other traffic, nothing is known of the limit, so the growth continues from at least resumedGrowthTime.
+	resumedGrowthTime = 4 * time.Second
 	// capacityLifetime exceeds the longest time between two such queues on a saturated link.
 	capacityLifetime = 15 * time.Second
 	// A recovery has succeeded once the link has carried recoveredFraction of the proven rate again.
 	// If a queue precedes that, only failedRecoveryFactor of the proven rate remains.
-	recoveredFraction, failedRecoveryFactor = 0.75, 0.7
+	recoveredFraction, failedRecoveryFactor = 0.75, 0.8
 	// A queue that the growth has caused drains within maxOwnQueueTime and two round trips.
 	// A shorter interruption of a queue than minClearTime does not end it.
 	maxOwnQueueTime, minClearTime = 700 * time.Millisecond, 280 * time.Millisecond
@@ -233,7 +235,7 @@ func (c *rateController) followEpisode(delay time.Duration, sample delaySample, 
 		c.learnFromGrowth(isLong || hasEndedAbruptly, now)
 	}
 	if isLong {
-		c.restartTime, c.growthTime = firstGrowthTime, max(c.growthTime, firstGrowthTime)
+		c.restartTime, c.growthTime = firstGrowthTime, max(c.growthTime, resumedGrowthTime)
 	}
 	c.episode = queueEpisode{}
 }

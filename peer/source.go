@@ -68,8 +68,6 @@ type source struct {
 	refusalRun   refusalRun
 	// isSwitching is true from a change of the Peer's track until it is known whether the uploader suits the new one.
 	isSwitching bool
-	// contendedTime is the time since the last delivery in which requests competed with loads from the origin.
-	contendedTime time.Duration
 	// awaitsNextTitle marks a mismatched source of a Peer that has all of its title.
 	awaitsNextTitle bool
 	// kept is nil unless the source is draining for a HandOver.

@@ -122,10 +122,12 @@ func (n *network) startUploader(access link) {
 	testutil.RequireNoError(n.t, n.uploader.WaitForTicket(n.t.Context(), manifest.ChunkID{}))
 }
 
-// shapedOrigin is the origin behind a host's downlink.
+// shapedOrigin is the origin behind a host's downlink. It sends one response at a time, as it does to a page.
 type shapedOrigin struct {
 	manifest.Source
 	host *internet.Host
+	// semaphore has capacity 1.
+	semaphore chan struct{}
 }
 
 func (o shapedOrigin) ReadRange(ctx context.Context, path string, offset int64, buffer []byte) (int, error) {
@@ -133,6 +135,8 @@ func (o shapedOrigin) ReadRange(ctx context.Context, path string, offset int64, 
 	if err == nil {
 		err = o.host.WaitForRequest(ctx)
 	}
+	o.semaphore <- struct{}{}
+	defer func() { <-o.semaphore }()
 	if err == nil {
 		err = o.host.WaitForResponse(ctx, time.Now(), size)
 	}
@@ -146,7 +150,7 @@ func (n *network) startDownloader(access link, wrap connWrapper) *peer.Peer {
 	if wrap != nil {
 		transport = wrappingTransport{host, wrap}
 	}
-	downloader := n.startPeer(shapedOrigin{n.catalog.NewSource(0), host}, peer.Config{
+	downloader := n.startPeer(shapedOrigin{n.catalog.NewSource(0), host, make(chan struct{}, 1)}, peer.Config{
 		Transports: []peer.Transport{transport}, Settings: peer.Settings{CacheSize: 1},
 	})
 	go func() {
