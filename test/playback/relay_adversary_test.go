@@ -42,7 +42,7 @@ func testReplayedAndFloodedOffersAreAnsweredOnce(t *testing.T, f *fixture) {
 }
 
 func testStandbyPairsTakeNoUploadSlot(t *testing.T, f *fixture) {
-	const bitsPerSecond, slotCount = 4_000_000, 3 // The slots follow the rate, which starts at 2 Mbit/s.
+	const bitsPerSecond, slotCount = 2_000_000, 3 // The slots follow the rate, up to the cap.
 	uploader := f.startUploader(t, "uploader", bitsPerSecond, viewerOptions{})
 	for index := range 2 * slotCount {
 		f.startRawDownloader(t, fmt.Sprint("account", index)).connectStandby(uploader)
