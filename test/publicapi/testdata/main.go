@@ -129,6 +129,7 @@ func findUploader(payer, payee *connection) protocol.Candidate {
 	payee.call(&protocol.FindSeedRange{SpareKbps: 10_000, OnlineSeconds: 60, MaxChunkCount: 1}, new(protocol.SeedRange))
 	payee.sendMessage(0, &protocol.Announce{Title: "title", HeldAhead: 100, SpareKbps: 10_000, Transports: 1, Nonce: payword.Nonce{1}})
 	payee.call(&protocol.IssueTicket{Key: protocol.PeerKey{1}}, new(protocol.TicketIssued))
+	payee.call(&protocol.IssueTitleTicket{Title: "sequel"}, new(protocol.TitleTicketIssued))
 	payer.sendMessage(0, &protocol.Announce{Title: "title", Transports: 1})
 	payer.sendMessage(0, &protocol.Report{PlayMillis: 1})
 	payer.sendMessage(0, new(protocol.Pong))
