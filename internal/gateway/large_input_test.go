@@ -27,7 +27,9 @@ func TestLargeTokensAndCookiesAreAccepted(t *testing.T) {
 	if len(token) < protocol.MaxLoginTokenSize*9/10 {
 		t.Fatalf("the token has %d bytes, expected nearly %d", len(token), protocol.MaxLoginTokenSize)
 	}
-	addHeader := func(request, line string) []byte { return []byte(strings.TrimSuffix(request, "\r\n") + line + "\r\n\r\n") }
+	addHeader := func(request, line string) []byte {
+		return []byte(strings.TrimSuffix(request, "\r\n") + line + "\r\n\r\n")
+	}
 	formatCookie := func(size int) string { return "Cookie: a=" + strings.Repeat("a", size) }
 
 	client := f.DialRawClient()

@@ -306,3 +306,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K297: After a chargeback, later earnings paid for an earlier spend in the replay](K297-earnings-pay-for-an-earlier-spend.md)
 - [K298: a native pair waited for its timeout if the other end closed before the channel opened](K298-closed-before-the-channel-opens.md)
 - [K299: each pause of the brokers shortened the redemption window by up to 1.5 s](K299-pause-counts-towards-a-window.md)
+- [K315: a native viewer allocated a relay for each address and TURN URL, and its pairs timed out](K315-relay-for-each-address-and-url.md)
+- [K316: many relays or interfaces displaced the candidate that worked](K316-candidates-displace-each-other.md)
+- [K317: an IPv6-only native viewer got a relay that IPv4 peers could not reach](K317-relay-of-the-wrong-family.md)
+- [K318: the Go dialer ignored `HTTPS_PROXY`, refused TLS 1.2, and did not say why it had no gateway](K318-gateway-dial-ignores-proxy-and-tls-12.md)
+- [K319: tokens and headers of real issuers were refused, some without a message](K319-tokens-of-real-issuers.md)
+- [K320: a peer could direct a native viewer's ICE checks at its loopback services](K320-candidate-names-the-own-host.md)
