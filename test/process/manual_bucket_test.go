@@ -156,12 +156,13 @@ func (p *production) measureBucket(duration time.Duration) {
 	t.Logf("the working copy had a lag of at most %.1f s", maxArchiveLag)
 }
 
-// runTimedScript is runScript, and logs the duration of the step with name.
-func (p *production) runTimedScript(name string, commands ...string) string {
+// runTimedScript is runScript, and logs when each of the steps of the procedure with name has ended.
+func (p *production) runTimedScript(name string, steps ...string) string {
 	p.harness.t.Helper()
-	start := time.Now()
-	output := p.runScript(commands...)
-	p.harness.t.Logf("%s took %.0f s", name, time.Since(start).Seconds())
+	const timeCommand = "\nstep_times+=($SECONDS)\n"
+	output := p.runScript(strings.Join(steps, timeCommand), timeCommand, `echo "Seconds: ${step_times[*]}"`)
+	_, times, _ := strings.Cut(output, "Seconds: ")
+	p.harness.t.Logf("the steps of %s ended after these seconds: %s", name, times)
 	return output
 }
 

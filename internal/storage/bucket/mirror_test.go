@@ -58,8 +58,13 @@ func TestMirrorUploadsOnlyWhatHasChanged(t *testing.T) {
 	f.backUp()
 	before := f.startSession().checkpoint
 
-	// A new process on a downloaded copy continues the bucket too.
-	f.openArchive(f.download(f.store))
+	// A new process continues the bucket too, on a download that tar has moved to its host.
+	moved := f.download(f.store)
+	for name := range readTree(moved) {
+		path := filepath.Join(moved, name)
+		testutil.RequireNoError(t, os.Chtimes(path, time.Time{}, testutil.Must(os.Stat(path)).ModTime().Truncate(time.Second)))
+	}
+	f.openArchive(moved)
 	f.addDeposits(2)
 	f.backUp()
 	f.requireExactCopy()

@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// timeResolution is the coarsest resolution of the modification times of files. A file can be
-	// replaced again without a change of its time, if it was captured that soon after a write.
-	timeResolution = time.Second
+	// Times of files are compared in whole seconds, which is all that a copy by tar keeps. So a file that was
+	// captured within minTrustedAge of its write can have been replaced without a change of its time.
+	minTrustedAge = 2 * time.Second
 	// listingInterval is the time between two comparisons of the data objects with the index.
 	listingInterval = time.Hour
 )
@@ -228,12 +228,13 @@ func (s *session) captureCheckpoint(ctx context.Context) (recordHeader, *archive
 func (s *session) findValidExtents(file archive.FileInfo) []extent {
 	known := s.checkpoint[file.Path]
 	knownSize, count := sumSizes(known.Extents), len(known.Extents)
+	knownTime := time.Unix(0, known.ModTime)
 	switch {
 	case file.IsAppendOnly() && file.Size > knownSize && count > 0 && known.Extents[count-1].Size < s.limits.minExtent:
 		return known.Extents[:count-1]
 	case file.IsAppendOnly() && file.Size >= knownSize:
 		return known.Extents
-	case file.Size == knownSize && file.ModTime.UnixNano() == known.ModTime && s.capturedAt.Sub(file.ModTime) > timeResolution:
+	case file.Size == knownSize && file.ModTime.Unix() == knownTime.Unix() && s.capturedAt.Sub(knownTime) > minTrustedAge:
 		return known.Extents
 	}
 	return nil
