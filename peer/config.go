@@ -56,6 +56,8 @@ type Observer struct {
 const (
 	DefaultCacheSize = 256 << 20
 	DefaultReadAhead = 55 * time.Second
+	// DefaultReadAheadWithoutUpload replaces DefaultReadAhead while UploadBitsPerSecond is 0.
+	DefaultReadAheadWithoutUpload = 30 * time.Second
 )
 
 // DefaultUrgentWindow is the buffer floor. The npm package needs it before this code has loaded, and so repeats it.

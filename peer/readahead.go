@@ -13,8 +13,9 @@ import (
 
 const (
 	// minPeerSpan is the least play time beyond the buffer floor on which peers may work, however small the cache is.
-	// A buffer that covers less of the peers' part than this is low.
 	minPeerSpan = 10 * time.Second
+	// A buffer that is less than lowBufferMargin above its floor is low.
+	lowBufferMargin = 5 * time.Second
 	// maxCursorLead is how far the Peer buys ahead of a player whose own buffer exceeds the read-ahead.
 	maxCursorLead = 6500 * time.Millisecond
 	// maxGrace is how long a request may stay unanswered once its chunk is below the buffer floor.
@@ -23,8 +24,14 @@ const (
 	neighbourhood = 26 * time.Second
 )
 
+// getReadAheadLocked returns the play time ahead of the playhead within which chunks are bought. A seek, a switch or
+// an exit wastes them, and only an uploader can pass them on to the viewers who started before it.
 func (e *environment) getReadAheadLocked() time.Duration {
-	return max(cmp.Or(e.settings.ReadAhead, DefaultReadAhead), e.policy.UrgentWindow)
+	readAhead := DefaultReadAhead
+	if e.settings.UploadBitsPerSecond == 0 {
+		readAhead = DefaultReadAheadWithoutUpload
+	}
+	return max(cmp.Or(e.settings.ReadAhead, readAhead), e.policy.UrgentWindow)
 }
 
 // getMinReadAhead returns the play time after the cursor that the cache holds under any limit.
@@ -42,7 +49,7 @@ func (e *environment) getReadAheadEndLocked(cursor *manifest.Chunk, playhead tim
 
 // getLowBufferLocked returns the buffer below which the sources count as insufficient.
 func (e *environment) getLowBufferLocked() time.Duration {
-	return e.policy.UrgentWindow + min((e.getReadAheadLocked()-e.policy.UrgentWindow)/2, minPeerSpan)
+	return e.policy.UrgentWindow + min((e.getReadAheadLocked()-e.policy.UrgentWindow)/2, lowBufferMargin)
 }
 
 // computeWindowLengthLocked returns the number of chunks of track that the scheduler considers. They are exempt

@@ -14,7 +14,7 @@ import (
 
 const floorCount = uint32(DefaultUrgentWindow / synthetic.ChunkDuration)
 
-// newDefaultConfig returns a Config with the default buffer floor and read-ahead, in place of the fixture's.
+// newDefaultConfig returns a Config with an uploader's default buffer floor and read-ahead, in place of the fixture's.
 func newDefaultConfig() Config {
 	return Config{Policy: Policy{UrgentWindow: DefaultUrgentWindow}, Settings: Settings{ReadAhead: DefaultReadAhead}}
 }
@@ -69,15 +69,21 @@ func (p *pagePlayer) playUntil(end, targetBuffer time.Duration) (minBuffer time.
 }
 
 func TestOriginFillsTheFloorAndPeersTheReadAhead(t *testing.T) {
-	runSwarm(t, func(t *testing.T, s *swarm) {
-		const readAheadCount = uint32(DefaultReadAhead / synthetic.ChunkDuration)
-		s.startUploader("uploader", 2*readAheadCount, Config{})
-		downloader := s.startViewer("downloader", newDefaultConfig())
-		downloader.waitForPeerChunks(0, int64(readAheadCount-floorCount))
-		time.Sleep(5 * time.Second)
-		testutil.RequireEqual(t, "chunks from the origin", downloader.Statistics().OriginBytes/manifest.ChunkSize, int64(floorCount))
-		testutil.RequireEqual(t, "chunks from peers", downloader.countPeerChunks(), int64(readAheadCount-floorCount))
-	})
+	for uploadRate, readAhead := range map[int64]time.Duration{0: DefaultReadAheadWithoutUpload, fastUpload: DefaultReadAhead} {
+		t.Run(fmt.Sprint(uploadRate), func(t *testing.T) {
+			runSwarm(t, func(t *testing.T, s *swarm) {
+				peerCount := int64(readAhead/synthetic.ChunkDuration) - int64(floorCount)
+				s.startUploader("uploader", testChunkCount/2, Config{})
+				downloader := s.startViewer("downloader", newDefaultConfig())
+				testutil.RequireNoError(t, downloader.UpdateSettings(Settings{UploadBitsPerSecond: uploadRate}))
+				downloader.waitForPeerChunks(0, peerCount)
+				time.Sleep(5 * time.Second)
+				originCount := downloader.Statistics().OriginBytes / manifest.ChunkSize
+				testutil.RequireEqual(t, "chunks from the origin", originCount, int64(floorCount))
+				testutil.RequireEqual(t, "chunks from peers", downloader.countPeerChunks(), peerCount)
+			})
+		})
+	}
 }
 
 func TestSlowUploaderDoesNotDrainTheBufferBelowItsFloor(t *testing.T) {
