@@ -32,6 +32,7 @@ func (respond responder) decline(reason error) {
 }
 
 func (p *Peer) handleGatewayOfferLocked(signal client.Signal, now time.Time) {
+	p.uploader.endLostOffersLocked(signal.Account)
 	respond := responder(func(isAccepted bool, payload []byte) error {
 		if isAccepted {
 			return p.client.SendSignal(signal.Peer, client.SignalAnswer, payload)
@@ -116,7 +117,7 @@ func (p *Peer) checkOfferLocked(offer *peerwire.Offer, account payword.AccountID
 	}
 	// One pair that is ending is allowed, as after a seek. More would hold the slots of other accounts.
 	ownSinks := slices.DeleteFunc(slices.Concat(p.uploader.sinks, p.uploader.standbySinks), func(s *sink) bool { return s.account != account })
-	ownSinks = slices.DeleteFunc(ownSinks, func(s *sink) bool { return s.endIfAbandonedLocked(now) })
+	ownSinks = slices.DeleteFunc(ownSinks, func(s *sink) bool { return s.endIfSilentLocked(now) })
 	switch {
 	case p.exclusions.isBanned(account, now):
 		return fmt.Errorf("account %v is banned", account)

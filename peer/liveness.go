@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/viewer/peerwire"
+	"github.com/novellastream/chunkpay/payword"
 )
 
 // When a device changes its network or sleeps, its pairs and its gateway connection die without an error. Each end
@@ -93,13 +94,23 @@ func (r *pair) isSilentLocked(now time.Time) bool {
 	return now.Sub(r.getHeardAtLocked()) >= silenceThreshold
 }
 
-// endIfAbandonedLocked follows a new offer of the sink's account. A downloader that has changed its network can neither
-// end its old pair nor complete its old offer, so such a sink ends here.
-func (s *sink) endIfAbandonedLocked(now time.Time) (isEnded bool) {
-	if s.state == pairConnecting || s.isConnected() && s.isSilentLocked(now) {
+// endIfSilentLocked follows a new offer of the sink's account, and reports whether the sink has ended.
+// A downloader that has changed its network cannot end its old pair.
+func (s *sink) endIfSilentLocked(now time.Time) (isEnded bool) {
+	if s.isConnected() && s.isSilentLocked(now) {
 		s.cancel(errSilent)
 	}
 	return s.ctx.Err() != nil
+}
+
+// endLostOffersLocked follows an offer of account through the gateway. A downloader that has reconnected never
+// receives the answer to its earlier offer, whose sink would otherwise keep it out until the timeout.
+func (u *uploader) endLostOffersLocked(account payword.AccountID) {
+	for _, s := range slices.Concat(u.sinks, u.standbySinks) {
+		if s.account == account && s.state == pairConnecting {
+			s.cancel(errSilent)
+		}
+	}
 }
 
 // detectSleepLocked precedes the timeouts of each tick, which after a sleep would all blame the remote viewers.
