@@ -1,5 +1,7 @@
 # Time to the first frame in a browser
 
+The time of the module's start is replaced by [A buffer floor and a longer read-ahead](buffer-floor.md).
+
 ## Problem
 
 The target is a first frame at most 200 ms later than plain hls.js, with the module cached. The first version was 456 ms later with no

@@ -1,5 +1,7 @@
 # Who loads a page's bytes from the origin
 
+Its rules for waiting are replaced by [A buffer floor and a longer read-ahead](buffer-floor.md).
+
 ## Problem
 
 In 0.2.0 the Go peer fetched chunks, and the page built each URL from the title's directory. Every difference from the player's own

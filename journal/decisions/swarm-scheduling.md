@@ -1,5 +1,7 @@
 # Scheduling chunks and choosing uploaders
 
+Its urgent window and read-ahead are replaced by [A buffer floor and a longer read-ahead](buffer-floor.md).
+
 **Problem.** Serve 90% of `finale.json` from peers, where upload capacity is 1.37 times demand, and use 90% of all capacity on
 `thin-upload.json`, where it is half of demand.
 
