@@ -21,8 +21,6 @@ const (
 	maxNoise = 40 * time.Millisecond
 	// timerResolution is the lateness that a browser's timer has on an idle device.
 	timerResolution = 4 * time.Millisecond
-	// steadyNoiseFactor allows for the waits of a probe and of its echo on a host that is always late.
-	steadyNoiseFactor = 1
 )
 
 // delayFilter separates queueing delay from the scheduling delay of either host. A queue delays
@@ -84,7 +82,7 @@ func (f *delayFilter) addSample(delay time.Duration, now time.Time) time.Duratio
 func (f *delayFilter) mayBeSchedulingDelay(delay time.Duration, now time.Time) bool {
 	noise := noiseFactor * max(f.largestDrop.getValue(now), f.timerLateness.getValue(now))
 	isRecentlyClear := now.Sub(f.clearAt) < filterLength*probeInterval+noiseTimeFactor*noise
-	return isRecentlyClear && delay <= targetDelay+noise || delay <= targetDelay+steadyNoiseFactor*f.findSteadyLateness(now)
+	return isRecentlyClear && delay <= targetDelay+noise || delay <= targetDelay+f.findSteadyLateness(now)
 }
 
 // decayingPeak is a maximum that decays with noiseTimeConstant.

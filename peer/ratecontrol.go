@@ -18,17 +18,6 @@ const (
 	halvingDelay               = 200 * time.Millisecond
 	// After a queue, the rate returns to safeFraction of the proven rate, and doubles twice a second on the way.
 	safeFraction, recoveryGrowth = 0.95, 2 * math.Ln2
-	// Above that, its growth per second starts at slowGrowth and doubles each second, up to
-	// fastGrowth, which doubles the rate each second and also applies before the first queue.
-	slowGrowth, fastGrowth = 0.025, math.Ln2
-	// The growth starts again after each queue that it has caused, at first firstGrowthTime into that schedule.
-	// Each further such queue delays it by growthTimeStep, down to minGrowthTime, until the proven rate rises by gainFactor.
-	firstGrowthTime, growthTimeStep, minGrowthTime = 2 * time.Second, 4 * time.Second, -6 * time.Second
-	gainFactor                                     = 1.15
-	// After a queue of other traffic, nothing is known of the limit, so the growth continues from at least resumedGrowthTime.
-	resumedGrowthTime = 4 * time.Second
-	// capacityLifetime exceeds the longest time between two such queues on a saturated link.
-	capacityLifetime = 15 * time.Second
 	// A recovery has succeeded once the link has carried recoveredFraction of the proven rate again.
 	// If a queue precedes that, only failedRecoveryFactor of the proven rate remains.
 	recoveredFraction, failedRecoveryFactor = 0.75, 0.8
@@ -58,13 +47,9 @@ const (
 type rateController struct {
 	// rate is 0 before the first sample.
 	rate float64
-	// provenRate is the highest throughput without a queue, or 0. limitingRate is its value at the last queue
-	// that the growth caused.
-	provenRate, limitingRate float64
-	// limitedAt is the time of the last such queue that followed no gain.
-	limitedAt time.Time
-	// growthTime is the position in the schedule of the growth, and restartTime where it last began.
-	growthTime, restartTime time.Duration
+	// provenRate is the highest throughput without a queue, or 0.
+	provenRate float64
+	growth     growthSchedule
 	// isRecovering is set from a queue until the link has carried the proven rate again.
 	isRecovering bool
 	// clearTime is the time with samples within targetDelay since the last queue, which began at queuedSince.
@@ -120,18 +105,11 @@ func (c *rateController) estimateCapacity(now time.Time) float64 {
 	switch {
 	case c.queuedSince.IsZero():
 		return max(c.getRate(), assumedCapacity)
-	case now.Sub(c.limitedAt) < capacityLifetime:
+	case c.growth.isLimited(now):
 		return c.getSafeRate()
 	default:
 		return c.getRate()
 	}
-}
-
-func (c *rateController) getGrowth() float64 {
-	if c.limitingRate == 0 {
-		return fastGrowth
-	}
-	return min(slowGrowth*math.Exp2(max(c.growthTime, 0).Seconds()), fastGrowth)
 }
 
 // recordIdleTime reports that nothing has been sent for idleTime.
@@ -146,6 +124,7 @@ func (c *rateController) recordIdleTime(idleTime time.Duration) {
 func (c *rateController) addSample(sample delaySample, limit float64, now time.Time) {
 	elapsed := min(now.Sub(c.sampledAt), 2*probeInterval)
 	c.rate, c.sampledAt = min(c.getRate(), max(limit, minRate)), now
+	// On a host that is always late, an echo waits for half of that time on average.
 	sample.queueDelay = max(sample.queueDelay-c.filter.findSteadyLateness(now)/2, 0)
 	delay := c.filter.addSample(sample.queueDelay, now)
 	if c.episode.rateBefore > 0 {
@@ -177,8 +156,7 @@ func (c *rateController) raiseRate(sample delaySample, elapsed time.Duration) {
 	if safeRate := c.getSafeRate(); c.rate < safeRate {
 		c.rate = min(c.rate*math.Exp(recoveryGrowth*elapsed.Seconds()), safeRate)
 	} else if sample.isSaturated {
-		c.rate *= math.Exp(c.getGrowth() * elapsed.Seconds())
-		c.growthTime += elapsed
+		c.rate *= c.growth.advance(elapsed)
 	}
 	if sample.isSaturated && c.rate >= initialRate {
 		c.retryCount = 0
@@ -202,19 +180,15 @@ func (c *rateController) beginEpisode(delay time.Duration, sample delaySample, n
 		c.queuedSince = now
 		if sample.isSaturated && c.isRecovering {
 			c.provenRate = max(failedRecoveryFactor*c.provenRate, minRate)
-			c.restartGrowth(firstGrowthTime)
+			c.growth.restart(firstGrowthTime, c.provenRate)
 		}
 		c.episode.followsGrowth = sample.isSaturated && !c.isRecovering
 	}
 	c.isRecovering, c.clearTime = true, 0
 }
 
-func (c *rateController) restartGrowth(growthTime time.Duration) {
-	c.growthTime, c.restartTime, c.limitingRate = growthTime, growthTime, c.provenRate
-}
-
 // followEpisode ends the episode at a sample within targetDelay. If the delay has fallen faster than the
-// cuts can drain a queue, its cause has ended, and the rate returns at once.
+// cuts can drain a queue, its cause has ended, and the rate returns without a ramp.
 func (c *rateController) followEpisode(delay time.Duration, sample delaySample, now time.Time) {
 	episode, sentAt := &c.episode, now.Add(-sample.roundTrip)
 	if elapsed := sentAt.Sub(episode.leastDelayAt); elapsed > 0 {
@@ -232,27 +206,12 @@ func (c *rateController) followEpisode(delay time.Duration, sample delaySample, 
 	}
 	isLong := now.Sub(c.queuedSince) > maxOwnQueueTime+2*sample.roundTrip
 	if episode.followsGrowth {
-		c.learnFromGrowth(isLong || hasEndedAbruptly, now)
+		earlierRate := c.provenRate
+		c.provenRate = max(provenRateDecay*min(earlierRate, episode.rateBefore), minRate)
+		c.growth.recordQueue(earlierRate, c.provenRate, isLong || hasEndedAbruptly, now)
 	}
 	if isLong {
-		c.restartTime, c.growthTime = firstGrowthTime, max(c.growthTime, resumedGrowthTime)
+		c.growth.resume()
 	}
 	c.episode = queueEpisode{}
-}
-
-// learnFromGrowth slows the growth after a queue that it may have caused.
-func (c *rateController) learnFromGrowth(hasOtherCause bool, now time.Time) {
-	hasGained := c.provenRate > gainFactor*c.limitingRate
-	c.provenRate = max(provenRateDecay*min(c.provenRate, c.episode.rateBefore), minRate)
-	switch {
-	case hasOtherCause && hasGained && c.limitingRate > 0:
-		c.limitingRate = c.provenRate
-	case hasGained:
-		c.restartGrowth(firstGrowthTime)
-	case hasOtherCause:
-		c.restartGrowth(min(c.growthTime, firstGrowthTime))
-	default:
-		c.limitedAt = now
-		c.restartGrowth(max(c.restartTime-growthTimeStep, minGrowthTime))
-	}
 }

@@ -110,14 +110,25 @@ type rangeOffer struct {
 	client *client.Client
 }
 
+// isIdleLocked reports whether the link has had minSpareFraction of its rate to spare, and still has.
+func (s *Seeder) isIdleLocked() bool {
+	rate, spareRate := s.config.Uplink.MeasureRate(s.settings.UploadBitsPerSecond)
+	return min(s.spareRate, float64(spareRate)) >= minSpareFraction*float64(rate)
+}
+
+func (s *Seeder) isIdle() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isIdleLocked()
+}
+
 func (s *Seeder) buildOffer(now time.Time) (offer rangeOffer, canOffer bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	rate, spareRate := s.config.Uplink.MeasureRate(s.settings.UploadBitsPerSecond)
 	offer.slot, offer.replaced = s.findSlotLocked(replacedFraction*float64(rate), now)
 	size := min(s.countFreeBytesLocked(offer.replaced), s.budget.getAvailable(now))
-	isIdle := min(s.spareRate, float64(spareRate)) >= minSpareFraction*float64(rate)
-	if !s.settings.canSeed() || !isIdle || offer.slot == noSlot || size < minAnnouncedLength*manifest.ChunkSize {
+	if !s.settings.canSeed() || !s.isIdleLocked() || offer.slot == noSlot || size < minAnnouncedLength*manifest.ChunkSize {
 		return offer, false
 	}
 	onlineTime := maxOnlineTime
@@ -177,7 +188,8 @@ func (s *Seeder) requestRange(ctx context.Context, offer rangeOffer) (assigned p
 
 func (s *Seeder) seedAssignedRange(ctx context.Context, offer rangeOffer) (isAssigned bool, err error) {
 	assigned, err := s.requestRange(ctx, offer)
-	if err != nil || assigned.Title == "" {
+	// The answer may have waited for the periodic frame, and downloaders may have filled the link meanwhile.
+	if err != nil || assigned.Title == "" || !s.isIdle() {
 		return false, err
 	}
 	count := uint32(min(assigned.ChunkCount, offer.MaxChunkCount))

@@ -58,7 +58,7 @@ func TestUploaderYieldsToItsHousehold(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		downloaders []forger
 		// maxDelayMillis limits the delay that the uploads add, and minMbps their rate on the idle uplink.
-		maxDelayMillis time.Duration
+		maxDelayMillis int64
 		minMbps        float64
 	}{
 		"one honest downloader":            {[]forger{sendHonestEcho}, 40, 7},
@@ -85,7 +85,7 @@ func TestUploaderYieldsToItsHousehold(t *testing.T) {
 				yieldingMbps := n.measureUpload(func() { time.Sleep(15 * time.Second) })
 				householdMbps := stopHousehold()
 				t.Logf("idle uplink: %.1f Mbit/s, delay p95 %v; beside %.1f Mbit/s of the household: %.1f Mbit/s", idleMbps, delay, householdMbps, yieldingMbps)
-				if idleMbps < testCase.minMbps || delay > testCase.maxDelayMillis*time.Millisecond || yieldingMbps > 1.5 {
+				if idleMbps < testCase.minMbps || delay.Milliseconds() > testCase.maxDelayMillis || yieldingMbps > 1.5 {
 					t.Errorf("expected at least %v Mbit/s with at most %d ms, and then at most 1.5 Mbit/s", testCase.minMbps, testCase.maxDelayMillis)
 				}
 			})
