@@ -20,3 +20,6 @@ Found by a review (a model) of [loosened tests](K93-loosened-fault-tests.md). It
 
 **Tests.** `TestUplinkYieldsToAQueueDespitePauses` and `TestUplinkYieldsToAStandingQueueDespitePauses` have their original limits. Three and two of their cases are expected failures,
 and must still reach 30% and 20 s.
+
+**With [the controller that remembers its throughput](../decisions/uplink-delay.md),** every case yields within 15 s, and a throttled downloader leaves 88 to 95% in use. Two cases remain, in which the uploader itself
+runs for 20 of every 100 ms. They use 48 and 49%. Subtracting two thirds of the uploader's own lateness in place of half gave 70 to 89%, but a delay of up to 329 ms.

@@ -1,5 +1,7 @@
 # An upload rate that follows the link
 
+Replaced by [A rate controller that sees only its own uplink](uplink-delay.md).
+
 ## Problem
 
 A page uploaded at a fixed 10 Mbit/s. In `realistic.json`, 30% of uploaders offer 25 or 50 Mbit/s and hold two thirds of the capacity, so
