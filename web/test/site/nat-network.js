@@ -25,12 +25,13 @@ export function createInternet() {
   const names = `${SERVICE_HOST} ${SERVICE_HOST}.`;
   writeFileSync("/run/hosts", `127.0.0.1 localhost\n203.0.113.1 ${names}\n2001:db8::1 ${names}\n`);
   writeFileSync("/run/resolv.conf", "nameserver 127.0.0.1\n");
+  // Without a fixed MAC address, the bridge takes that of its lowest port. A new home would then cut off the others.
   runShell(`
     mount --bind /run/hosts /etc/hosts
     mount --bind /run/resolv.conf /etc/resolv.conf
     ${SYSCTL}
     ip link set lo up
-    ip link add internet up type bridge mcast_snooping 0
+    ip link add internet address 02:00:00:00:00:01 up type bridge mcast_snooping 0
     ip address add 203.0.113.1/24 dev internet
     ip address add 2001:db8::1/64 dev internet nodad`);
 }
