@@ -20,7 +20,7 @@ func TestBackupGetsTheIndexKeyAndNotTheSealKey(t *testing.T) {
 	cluster, directory := createCluster(t), t.TempDir()
 	createBucketKeys(t, cluster)
 	testutil.RequireNoError(t, installBundle(writeBundle(t, cluster, "backup"), directory))
-	testutil.RequireEqual(t, "files", listFiles(t, directory), "backup.env chunkpay.toml keys/backup.key keys/ca.crt keys/recovery.pub")
+	testutil.RequireEqual(t, "files", listFiles(t, directory), "backup.env chunkpay.toml backup.key ca.crt recovery.pub")
 }
 
 func TestPackedKeysRecreateTheClusterDirectoryWithoutItsData(t *testing.T) {
