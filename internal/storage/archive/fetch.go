@@ -175,10 +175,15 @@ func readVerifiedEntries(ctx context.Context, source Source, shard uint16, after
 	return records, current, err
 }
 
-// startTimeline downloads a snapshot, and returns its position.
+// startTimeline continues from the state of the last restore, or else downloads a snapshot, and returns its position.
 func (w *Writer) startTimeline(ctx context.Context, source Source, shard *shardArchive) (*ledger.Position, error) {
 	if err := shard.fetcher.findRecentRefusal(); err != nil {
 		return nil, err
+	}
+	if file, isCopied, err := shard.fetcher.copyRestoredState(ctx, source); err != nil {
+		return nil, err
+	} else if isCopied {
+		return &file.Position, w.addTimeline(shard, file)
 	}
 	// The replay precedes the download, because the brokers keep the entries after a snapshot only briefly.
 	archived, err := w.replayOutline(ctx, shard)
@@ -203,19 +208,21 @@ func (w *Writer) startTimeline(ctx context.Context, source Source, shard *shardA
 	return &file.Position, w.addTimeline(shard, file)
 }
 
-// downloadSnapshot stores the state of the last restore, or else the leader's snapshot,
-// in a new timeline, which is not part of the archive before addTimeline.
-func (s *shardFetcher) downloadSnapshot(ctx context.Context, source Source) (file snapshotFile, err error) {
+// prepareTimeline returns the empty timeline after the last one. It is not part of the archive before addTimeline.
+func (s *shardFetcher) prepareTimeline() (*timeline, error) {
 	last, _ := s.entries.findReadableEnd()
 	next, err := s.entries.openTimeline(last.number + 1)
-	if err == nil {
-		// An interrupted download may have left a snapshot that is not listed.
-		err = os.RemoveAll(next.directory)
-	}
 	if err != nil {
-		return file, err
+		return nil, err
 	}
-	if file, isCopied, err := s.copyRestoredState(ctx, source, next); isCopied || err != nil {
+	// An interrupted download may have left a snapshot that is not listed.
+	return next, os.RemoveAll(next.directory)
+}
+
+// downloadSnapshot stores the leader's snapshot in a new timeline.
+func (s *shardFetcher) downloadSnapshot(ctx context.Context, source Source) (file snapshotFile, err error) {
+	next, err := s.prepareTimeline()
+	if err != nil {
 		return file, err
 	}
 	err = source.ReadSnapshot(ctx, s.id, func(position ledger.Position, input io.Reader) (err error) {
@@ -228,7 +235,7 @@ func (s *shardFetcher) downloadSnapshot(ctx context.Context, source Source) (fil
 	return file, nil
 }
 
-// addTimeline makes shard continue from a result of downloadSnapshot.
+// addTimeline makes shard continue from a result of downloadSnapshot or copyRestoredState.
 func (w *Writer) addTimeline(shard *shardArchive, file snapshotFile) error {
 	markIncomplete := func(content *manifest) { content.Incomplete, w.downloadEventCount = true, w.downloadEventCount+1 }
 	if err := w.editManifest(markIncomplete); err != nil {

@@ -48,16 +48,25 @@ func (s restoredState) store(recorder *history.Recorder, base *ledger.Position) 
 
 func (s restoredState) remove() error { return os.RemoveAll(s.directory) }
 
-// copyRestoredState stores the state of the last restore as the snapshot of next, and reports whether it has. It does so only if
+// copyRestoredState stores the state of the last restore in a new timeline, and reports whether it has. It does so only if
 // source continues from that state. A damaged state is ignored, since the brokers' snapshot can replace it.
-func (s *shardFetcher) copyRestoredState(ctx context.Context, source Source, next *timeline) (file snapshotFile, isCopied bool, err error) {
+func (s *shardFetcher) copyRestoredState(ctx context.Context, source Source) (file snapshotFile, isCopied bool, err error) {
 	var record restoredRecord
 	if readCheckedFile(s.restored.getRecordPath(), &record) != nil {
+		return file, false, nil
+	}
+	// A later generation is what checkSnapshot accepts as a restore. Its replay of the
+	// archive is skipped, because that can outlast the brokers' feed.
+	if _, generation := s.entries.findEnd(); s.requiresDescent || record.Snapshot.Position.Generation <= generation {
 		return file, false, nil
 	}
 	if _, _, err := readVerifiedEntries(ctx, source, s.id, record.Snapshot.Position); hasCode(err, protocol.CodeNotFound) {
 		return file, false, nil
 	} else if err != nil {
+		return file, false, err
+	}
+	next, err := s.prepareTimeline()
+	if err != nil {
 		return file, false, err
 	}
 	stored := snapshotFile{&timeline{directory: s.restored.directory}, record.Snapshot}
