@@ -257,3 +257,54 @@ func TestSeederLearnsThatItsNetworkForbidsUploads(t *testing.T) {
 		}
 	})
 }
+
+func TestDownloaderTakesDistantChunksFromItsOwnNetwork(t *testing.T) {
+	runSwarm(t, func(t *testing.T, s *swarm) {
+		s.setNetwork("local", 1, protocol.PolicyPrefer)
+		s.setNetwork("downloader", 1, protocol.PolicyPrefer)
+		local := s.startUploader("local", testChunkCount, Config{Uplink: &Uplink{FixedRate: true}})
+		local.setUploadCap(20_000_000)
+		remote := s.startUploader("remote", testChunkCount, Config{Uplink: &Uplink{FixedRate: true}})
+		downloader := s.startViewer("downloader", newDefaultConfig())
+		downloader.startPlayback()
+		time.Sleep(5 * time.Second)
+		// The remote uploader is ten times as fast, and has helped to fill the buffer.
+		localStart, remoteStart := local.Statistics().UploadedBytes, remote.Statistics().UploadedBytes
+		time.Sleep(20 * time.Second)
+		localSize, remoteSize := local.Statistics().UploadedBytes-localStart, remote.Statistics().UploadedBytes-remoteStart
+		if remoteStart == 0 || localSize == 0 || remoteSize > localSize/10 {
+			t.Errorf("the remote uploader sent %d bytes at first, and then %d against the local one's %d, expected at most a tenth",
+				remoteStart, remoteSize, localSize)
+		}
+	})
+}
+
+func TestLocalRequestsPrecedeEarlierDeadlines(t *testing.T) {
+	local, claimant := new(sink), new(sink)
+	local.preference, claimant.preference = localPreference, reachabilityPreference
+	urgent, distant := queuedRequest{sink: claimant, relayMbps: 50}, queuedRequest{sink: local, deadline: time.Now()}
+	testutil.RequireEqual(t, "order", [2]int{compareRequests(distant, urgent), compareRequests(urgent, distant)}, [2]int{-1, 1})
+}
+
+func TestStandbyPairsOfOtherNetworksYieldToLocalOnes(t *testing.T) {
+	runSwarm(t, func(t *testing.T, s *swarm) {
+		u, addSink := buildFullUploader(s, 2)
+		addStandby := func(proximity protocol.Proximity) *sink {
+			addSink(neighbour{ticket: &u.env.credentials.ticket.Ticket}) // It finds no slot.
+			added := u.standbySinks[len(u.standbySinks)-1]
+			added.state, added.proximity = pairStandby, proximity
+			return added
+		}
+		var lastRemote *sink
+		for range u.getMaxStandbySinksLocked() {
+			lastRemote = addStandby(protocol.ProximityRegion)
+		}
+		now := time.Now()
+		testutil.RequireEqual(t, "a remote offer is declined", u.checkOfferLimitsLocked(new(neighbour), true, now) != nil, true)
+		testutil.RequireNoError(t, u.checkOfferLimitsLocked(&neighbour{proximity: protocol.ProximityNetwork}, true, now))
+		local := addStandby(protocol.ProximityNetwork)
+		u.maintainStandbySinksLocked(now)
+		testutil.RequireEqual(t, "states", [...]pairState{u.standbySinks[0].state, lastRemote.state, local.state},
+			[...]pairState{pairStandby, pairDraining, pairStandby})
+	})
+}

@@ -51,3 +51,22 @@ func TestSatisfiedViewerGainsALocalSlotWithoutAFrame(t *testing.T) {
 	testutil.RequireEqual(t, "searches", f.searchCount, searchCount)
 	testutil.RequireEqual(t, "offers through the gateway", f.offerCount, offerCount)
 }
+
+func TestSatisfiedViewerAsksTheTrackerForALocalUploaderOnlyInPeriodicFrames(t *testing.T) {
+	f := newFixture(t, 3)
+	f.demand.HasNetwork = true
+	f.join()
+	searchCount := f.searchCount
+	f.advance(10 * time.Minute)
+	testutil.RequireEqual(t, "searches that force a frame", f.searchCount, searchCount)
+	// They follow after 20 s, and then after 1, 2 and 4 periods.
+	testutil.RequireEqual(t, "deferred searches", f.deferredSearchCount, 4)
+
+	remote, local := f.createCandidate(), f.createCandidate()
+	local.Proximity = protocol.ProximityNetwork
+	f.planner.AddTrackerCandidates([]client.Candidate{remote, local}, false, f.now)
+	f.advance(introductionTimeout)
+	if len(f.offered) != 1 || f.offered[0].Handle != local.Handle || !f.offered[0].HasSlot() {
+		t.Errorf("offers are %+v, expected one for a slot to the local uploader", f.offered)
+	}
+}
