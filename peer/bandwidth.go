@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -16,7 +17,6 @@ import (
 const (
 	// A response of up to maxLatencySampleSize measures the latency, and one of at least minSampleSize the rate.
 	maxLatencySampleSize, minSampleSize = 16 << 10, 64 << 10
-	latencySampleCount                  = 4
 	// A sample's weight halves with each sampleHalfLife bytes of later samples.
 	sampleHalfLife = 2 << 20
 	// A load that is both smaller and shorter than this may end before the sender's window has opened.
@@ -84,8 +84,8 @@ func (h *byteHistory) countSince(at time.Time) int64 {
 type bandwidthEstimator struct {
 	// meanBytes and meanSeconds are decaying sums, whose ratio is the estimate.
 	meanBytes, meanSeconds float64
-	// latencies holds the durations of the last small responses.
-	latencies []time.Duration
+	// latency is the shortest duration of a small response, or 0. Later ones may have waited in the downlink's queue.
+	latency time.Duration
 	// Loads were in progress without a pause from busySince until busyUntil.
 	busySince, busyUntil time.Time
 
@@ -105,9 +105,7 @@ type bandwidthEstimator struct {
 }
 
 func (b *bandwidthEstimator) getEstimate() (estimate Bandwidth) {
-	if len(b.latencies) > 0 {
-		estimate.Latency = slices.Min(b.latencies)
-	}
+	estimate.Latency = b.latency
 	if b.meanSeconds > 0 {
 		estimate.BytesPerSecond = b.meanBytes / b.meanSeconds
 	}
@@ -134,13 +132,14 @@ type originLoad struct {
 func (b *bandwidthEstimator) recordLoad(load originLoad, now time.Time) (share float64) {
 	byteCount, duration := load.byteCount, load.duration
 	if byteCount <= maxLatencySampleSize {
-		b.latencies = append(b.latencies[max(len(b.latencies)+1-latencySampleCount, 0):], duration)
+		b.latency = min(cmp.Or(b.latency, duration), duration)
 	}
 	if byteCount < minSampleSize {
 		return 1
 	}
 	previous, probeSize := b.getEstimate(), b.pendingProbeSize
-	start := now.Add(-max(duration-min(previous.Latency, duration/2), time.Microsecond))
+	// The latency is an upper bound, so it may explain only a part of the duration.
+	start := now.Add(-max(duration-min(previous.Latency, duration/4), time.Microsecond))
 	// The peers' bytes may explain why a load was slow. They never raise the estimate, since the origin may be slower
 	// than the downlink.
 	shortfall := max(previous.BytesPerSecond*now.Sub(start).Seconds()-float64(byteCount), 0)

@@ -87,8 +87,8 @@ func TestEstimateFollowsARiseWhilePeersDeliver(t *testing.T) {
 			link.requireEstimate(t, 4.5)
 			link.originRate, link.peerRate = 100, testCase.peerRate
 			link.playFromPeers(testCase.timeout)
-			if rate := link.getEstimate().BytesPerSecond / bytesPerMegabit; rate < 50 || rate > 101 {
-				t.Errorf("the estimate is %.2f Mbit/s, expected 50 to 100", rate)
+			if rate := link.getEstimate().BytesPerSecond / bytesPerMegabit; rate < 32 || rate > 101 {
+				t.Errorf("the estimate is %.2f Mbit/s, expected 32 to 100", rate)
 			}
 		})
 	}
@@ -190,4 +190,13 @@ func TestFastPeersDoNotRaiseTheEstimateOfASlowOrigin(t *testing.T) {
 	if link.requireEstimate(t, 4); share < 0.95 {
 		t.Errorf("the origin's share is %.2f, expected 1", share)
 	}
+}
+
+func TestQueuedSmallResponsesDoNotRaiseTheEstimate(t *testing.T) {
+	link := newTestDownlink(4, 4)
+	for range 10 {
+		link.recordLoad(originLoad{byteCount: 8000, duration: time.Second}, link.now)
+		link.loadFromOrigin(manifest.ChunkSize / 2)
+	}
+	link.requireEstimate(t, 4)
 }

@@ -60,6 +60,9 @@ func (h *harness) requireSeedEarns(account string, flags ...string) {
 	if earned == 0 || int64(final.Earned) != earned || final.FetchedBytes != 0 {
 		h.t.Errorf("the seeder shows %+v and the ledger %d earned; expected equal earnings above 0, and nothing fetched", final, earned)
 	}
+	// The downloader shares the directory, and has uploaded nothing.
+	record := testutil.Must(os.ReadFile(filepath.Join(h.Config.Directory, "viewers", "monthly-upload")))
+	testutil.RequireEqual(h.t, "the month's count", strings.Fields(string(record))[1], fmt.Sprint(final.UploadedBytes))
 }
 
 func TestSeedServesAPremiereAfterARestart(t *testing.T) {
