@@ -97,7 +97,8 @@ func (r *pair) isSilentLocked(now time.Time) bool {
 // endIfSilentLocked follows a new offer of the sink's account, and reports whether the sink has ended.
 // A downloader that has changed its network cannot end its old pair.
 func (s *sink) endIfSilentLocked(now time.Time) (isEnded bool) {
-	if s.isConnected() && s.isSilentLocked(now) {
+	// The downloader has waited for silenceThreshold, which began up to one heartbeat before the path broke.
+	if s.isConnected() && now.Sub(s.getHeardAtLocked()) >= silenceThreshold-heartbeatInterval {
 		s.cancel(errSilent)
 	}
 	return s.ctx.Err() != nil

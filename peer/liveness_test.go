@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"sync"
 	"testing"
 	"time"
@@ -10,7 +11,6 @@ import (
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
-	"github.com/novellastream/chunkpay/internal/media/origin/synthetic"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -173,21 +173,41 @@ func (t siteTransport) Answer(ctx context.Context, offer []byte) ([]byte, func()
 }
 
 // startViewerAtSite starts a viewer with a network of its own.
-func (s *swarm) startViewerAtSite(name string, config Config) (*viewer, *site) {
+func (s *swarm) startViewerAtSite(title *manifest.Title, name string, settings Settings) (*viewer, *site) {
 	own := &site{swarm: s}
-	config.Transports = []Transport{siteTransport{pipeTransport{swarm: s}, own}}
-	config.Client = &client.Config{Directory: client.StaticGateways("gateway:1"), Login: client.StaticLogin(name), Dialer: own}
-	return &viewer{s.origin.startPeer(s.t, config), s, name}, own
+	logger := slog.New(slog.NewTextHandler(s.t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("v", name)
+	started := testutil.Must(New(Config{
+		Title: title, Settings: settings, Logger: logger,
+		Transports: []Transport{siteTransport{pipeTransport{swarm: s}, own}},
+		Client:     &client.Config{Directory: client.StaticGateways("gateway:1"), Login: client.StaticLogin(name), Dialer: own},
+	}))
+	s.t.Cleanup(started.Abort)
+	return &viewer{started, s, name}, own
 }
 
 // startPlayback reads the title at its pace in the background.
 func (v *viewer) startPlayback() {
 	ctx := v.swarm.t.Context()
 	go func() {
-		for id := (manifest.ChunkID{}); sleep.For(ctx, synthetic.ChunkDuration) == nil; id.Index++ {
+		for id := (manifest.ChunkID{}); sleep.For(ctx, time.Second) == nil; id.Index++ {
 			_, _, _ = v.ReadChunk(ctx, id, nil) // The test reads the statistics.
 		}
 	}()
+}
+
+// startPairAtSites returns once the downloader has played for 10 s.
+func (s *swarm) startPairAtSites() (uploader, downloader *viewer, uploaderSite, downloaderSite *site) {
+	title := buildDubbedTitle(s.t, time.Second, manifest.ChunkSize)
+	uploader, uploaderSite = s.startViewerAtSite(title, "uploader", Settings{OriginOnly: true})
+	for index := range title.Tracks()[0].ChunkCount {
+		uploader.readChunk(0, index)
+	}
+	uploader.setUploadCap(fastUpload)
+	time.Sleep(time.Second)
+	downloader, downloaderSite = s.startViewerAtSite(title, "downloader", Settings{})
+	downloader.startPlayback()
+	time.Sleep(10 * time.Second)
+	return uploader, downloader, uploaderSite, downloaderSite
 }
 
 func TestPairRecoversFromAFaultOfEitherNetwork(t *testing.T) {
@@ -215,13 +235,7 @@ func TestPairRecoversFromAFaultOfEitherNetwork(t *testing.T) {
 		for _, role := range []string{"downloader", "uploader"} {
 			t.Run(role+"/"+name, func(t *testing.T) {
 				runSwarm(t, func(t *testing.T, s *swarm) {
-					uploader, uploaderSite := s.startViewerAtSite("uploader", Config{Settings: Settings{OriginOnly: true}})
-					uploader.playChunks(0, testChunkCount)
-					uploader.setUploadCap(fastUpload)
-					time.Sleep(time.Second)
-					downloader, downloaderSite := s.startViewerAtSite("downloader", newDefaultConfig())
-					downloader.startPlayback()
-					time.Sleep(20 * time.Second)
+					uploader, downloader, uploaderSite, downloaderSite := s.startPairAtSites()
 					if role == "downloader" {
 						fault(downloader, downloaderSite)
 					} else {
@@ -246,13 +260,7 @@ func (s *site) interrupt(duration time.Duration, changesAddress bool) {
 
 func TestUploaderThatHasVanishedGetsNoOffer(t *testing.T) {
 	runSwarm(t, func(t *testing.T, s *swarm) {
-		uploader, uploaderSite := s.startViewerAtSite("uploader", Config{Settings: Settings{OriginOnly: true}})
-		uploader.playChunks(0, testChunkCount)
-		uploader.setUploadCap(fastUpload)
-		time.Sleep(time.Second)
-		downloader := s.startViewer("downloader", newDefaultConfig())
-		downloader.startPlayback()
-		time.Sleep(20 * time.Second)
+		_, downloader, uploaderSite, _ := s.startPairAtSites()
 		uploaderSite.setState(true, false)
 		time.Sleep(silentPairTimeout + time.Second)
 		testutil.RequireEqual(t, "UploaderCount", downloader.Statistics().UploaderCount, 0)

@@ -35,6 +35,8 @@ No run stalled. After a fall, the viewer first plays what it has bought ahead.
 - **"Every load is a sample."** In a swarm, a viewer loads single chunks to complete segments, and its estimate drifted from 44 to 25 Mbit/s. A load under 1 MiB and 500 ms now counts only if it is faster than the estimate.
 - **"The link's rate is the origin's bytes plus the peers'."** That holds only if the downlink is the bottleneck. With a CDN of 3.5 Mbit/s and a fast uploader, the probes stopped as if the estimate allowed every rendition.
   The peers' bytes now only explain a shortfall, and never raise the estimate.
+- **"The latency is the least of the last few small responses."** Audio waits behind video in the downlink's queue. In a browser test on a loaded host, Shaka then chose 4 Mbit/s on a CDN of 3.5, and an inflated latency
+  is the likely cause, since subtracting it doubles the rate of a short load. The latency is now the least of the whole title, and explains at most a quarter of a load. The results above precede this change.
 
 ## Limits
 
