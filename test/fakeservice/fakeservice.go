@@ -323,7 +323,6 @@ func (c *Conn) applyMessage(message protocol.RawMessage) protocol.Message {
 	return nil
 }
 
-// applyLogin accepts "name" and "name/suffix" as tokens of the account name.
 func (c *Conn) issueTicket(request *protocol.IssueTitleTicket) *protocol.TitleTicketIssued {
 	signingKey, now := c.service.signingKey, time.Now()
 	issued := protocol.TicketIssued{IssuedAt: now.Unix(), Peer: c.ID, Ticket: protocol.Ticket{
@@ -337,6 +336,7 @@ func (c *Conn) issueTicket(request *protocol.IssueTitleTicket) *protocol.TitleTi
 	return &protocol.TitleTicketIssued{TicketIssued: issued, Generator: sha256.Sum256([]byte(request.Title))}
 }
 
+// applyLogin accepts "name" and "name/suffix" as tokens of the account name.
 func (c *Conn) applyLogin(token string) protocol.Message {
 	if token == "invalid" {
 		return protocol.NewError(protocol.CodeUnauthenticated)
