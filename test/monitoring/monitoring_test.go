@@ -80,8 +80,11 @@ func TestMonitoringOfARunningCluster(t *testing.T) {
 		testutil.Must(testutil.Must(adminclient.New(settings, "")).SetFrozen(t.Context(), []admin.Freeze{{Account: "viewer"}}))
 		writer := testutil.Must(archive.OpenWriter(t.TempDir(), settings.ID, settings.ShardCount))
 		defer writer.Close()
-		// The mirror sends no request here.
-		t.Setenv("AWS_ENDPOINT_URL_S3", "http://127.0.0.1:1")
+		store := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+			t.Errorf("the mirror sent %s %s, expected no request", request.Method, request.URL)
+		}))
+		defer store.Close()
+		t.Setenv("AWS_ENDPOINT_URL_S3", store.URL)
 		t.Setenv("AWS_ACCESS_KEY_ID", "test")
 		t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
 		mirror := testutil.Must(bucket.NewMirror(writer, testutil.Must(bucket.OpenStore("s3://backups/test")), bucket.WriterKey{}))
