@@ -72,6 +72,9 @@ func (n *connection) handleReply(pending *request, message protocol.RawMessage, 
 // planRetry gives a blocked call a back-off of its own, so that the refusals of other requests cannot delay a purchase.
 func (n *connection) planRetry(pending *request, refusal *Error, now time.Time) {
 	n.env.recordRefusal(refusal, pending.attemptAt, now)
+	if refusal.Reason == protocol.CodeOverloaded {
+		n.env.recordDelay(timing.Delayed{Excess: refusal.RetryAfter(), IsRefusal: true}, now)
+	}
 	pending.id = 0
 	if !pending.hasCaller {
 		pending.attemptAt, pending.isRefused = now.Add(refusal.RetryAfter()), true

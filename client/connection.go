@@ -38,6 +38,8 @@ type link struct {
 	receivedAt, sentAt time.Time
 	// earlyInput holds the messages that were read before the link was installed.
 	earlyInput []byte
+	// minReplyTime is the shortest time from a request to its reply, and starts as timing.ReplyTimeout.
+	minReplyTime time.Duration
 	// helloID is the request ID of the last Hello.
 	helloID                     uint32
 	helloDue, pongDue, loggedIn bool

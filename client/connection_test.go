@@ -207,8 +207,8 @@ func TestOpenIsRepeatedUnchanged(t *testing.T) {
 		expectedConnections int64
 	}{
 		"retry time": {&Error{Reason: protocol.CodeOverloaded, RetryAfterMillis: 3000}, false, 0, 3 * time.Second, 1},
-		"lost reply": {nil, true, 0, timing.AwaitedFailoverDelay, 2},
-		"slow dial":  {nil, true, 5 * time.Second, timing.AwaitedFailoverDelay + 5*time.Second, 2},
+		"lost reply": {nil, true, 0, timing.FailoverDelay, 2},
+		"slow dial":  {nil, true, 5 * time.Second, timing.FailoverDelay + 5*time.Second, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runSimulated(t, func(t *testing.T, f *fixture) {

@@ -110,7 +110,7 @@ func (n *connection) fetchDirectory(ctx context.Context, attempt *dialAttempt) e
 
 // openLink dials, and passes the link to start, with mutex released. The end of ctx interrupts both.
 func (n *connection) openLink(ctx context.Context, attempt *dialAttempt, start func(*link) error) (*link, error) {
-	opened := &link{loginDeadline: attempt.startedAt.Add(max(attempt.timeout, timing.DialTimeout))}
+	opened := &link{minReplyTime: timing.ReplyTimeout, loginDeadline: attempt.startedAt.Add(max(attempt.timeout, timing.DialTimeout))}
 	err := n.runUnlocked(func() (err error) {
 		if opened.conn, err = dialGateway(ctx, n.env.config.Dialer, attempt); err != nil {
 			return err

@@ -34,7 +34,7 @@ func (c *Client) FindAndFundPeers(count, chainCount int) {
 		c.swarm.findPeers(count, now)
 	} else if !join.isPending {
 		c.swarm.heldReply = nil
-		join.dueAt, join.isPending = now, true
+		join.dueAt, join.isPending = c.times.FindPairTime(now), true
 		join.candidateCount, join.chainCount = min(count, protocol.MaxPeersPerReply), min(chainCount, protocol.MaxChainsPerJoin)
 	}
 	c.schedule(now)

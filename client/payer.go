@@ -145,13 +145,14 @@ func (c *Client) NewStandbyPayer(candidate Candidate, notify func()) *Payer {
 	return payer
 }
 
-// RequestFunds sends a waiting request for a chain within delay.
+// RequestFunds sends a waiting request for a chain within delay, or after the pause that
+// an overloaded service causes.
 func (p *Payer) RequestFunds(delay time.Duration) {
 	env := p.opener.env
 	env.mutex.Lock()
 	defer env.mutex.Unlock()
 	if now := time.Now(); p.isDeferred && !p.closed {
-		p.openDueAt = findEarliest(p.openDueAt, now.Add(delay))
+		p.openDueAt = findEarliest(p.openDueAt, env.times.FindPairTime(now.Add(delay)))
 		env.scheduleAt(p.openDueAt, now)
 	}
 }

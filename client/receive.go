@@ -53,11 +53,12 @@ func (n *connection) handleFrame(frame []byte, now time.Time) error {
 
 func (n *connection) handleMessage(message protocol.RawMessage, now time.Time) error {
 	if request := n.env.requests.findRequest(message.RequestID()); request != nil {
-		link, sentAt, urgency := n.link, request.attemptAt, n.env.findUrgency()
+		link, sentAt := n.link, request.attemptAt
+		n.recordReplyTime(now.Sub(sentAt), now)
 		refusal := n.handleReply(request, message, now)
 		link.outage.recordReply(request, sentAt, refusal, now)
 		if link.outage.lastRequest == nil {
-			n.env.applyEvent(timing.Answered{ReplyTime: now.Sub(sentAt), OpenedAt: link.openedAt, Urgency: urgency}, now)
+			n.env.applyEvent(timing.Answered{ReplyTime: now.Sub(sentAt), OpenedAt: link.openedAt}, now)
 		}
 		return nil
 	}

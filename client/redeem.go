@@ -257,7 +257,7 @@ func (r *redeemer) findClaimDeadline(claim *claim) time.Time {
 		deadline = claim.unsentSince.Add(maxCancellationAge)
 	} else if claim.source == SourcePayer && !claim.isStored {
 		// The payee of a broken pair waits for this token for only lastTokenTimeout.
-		deadline = findEarliest(deadline, claim.unsentSince)
+		deadline = findEarliest(deadline, r.env.times.FindPairTime(claim.unsentSince))
 	}
 	if claim.countUnredeemed()*amountTriggerDivisor >= r.env.config.Policy.MaxUnredeemedTokens {
 		deadline = findEarliest(deadline, claim.newestTokenAt)

@@ -16,7 +16,7 @@ func TestConsecutiveSlowRepliesCauseFewDials(t *testing.T) {
 		dialDelay, replyDelay time.Duration
 		maxDialCount          int
 	}{
-		{500 * time.Millisecond, timing.AwaitedFailoverDelay + 250*time.Millisecond, 2},
+		{500 * time.Millisecond, timing.FailoverDelay + 250*time.Millisecond, 2},
 		// replacementBackoff allows three speculative dials in these 145 s.
 		{2 * time.Second, timing.ReplyTimeout - time.Second, 4},
 	} {
@@ -44,8 +44,8 @@ func TestLeavingAGatewayWithoutTheLedgerCostsOneDial(t *testing.T) {
 			pool.fault.Store(fault)
 			start := time.Now()
 			requireBalanceRead(t, client)
-			if elapsed := time.Since(start); elapsed < timing.AwaitedFailoverDelay || elapsed > failoverTarget {
-				t.Errorf("%s: the read took %v, expected %v to %v", fault, elapsed, timing.AwaitedFailoverDelay, failoverTarget)
+			if elapsed := time.Since(start); elapsed < timing.FailoverDelay || elapsed > failoverTarget {
+				t.Errorf("%s: the read took %v, expected %v to %v", fault, elapsed, timing.FailoverDelay, failoverTarget)
 			}
 			testutil.RequireEqual(t, "dial count", f.countDials(), 2)
 		})
@@ -57,7 +57,7 @@ func TestOneLateReplyDoesNotBlockALaterFailover(t *testing.T) {
 		pool := &faultyPool{service: f.fakeService}
 		client := f.startClient("alice", func(config *Config) { config.Dialer = pool })
 		f.setDialDelay(time.Hour)
-		f.setReplyDelay(timing.AwaitedFailoverDelay + time.Second/2)
+		f.setReplyDelay(timing.FailoverDelay + time.Second/2)
 		requireBalanceRead(t, client)
 		f.setDialDelay(0)
 		f.setReplyDelay(0)
@@ -75,7 +75,7 @@ func TestLateRefusalDoesNotBlockALaterFailover(t *testing.T) {
 		pool := &faultyPool{service: f.fakeService}
 		client := f.startClient("alice", func(config *Config) { config.Dialer = pool })
 		f.setDialDelay(time.Hour)
-		f.setReplyDelay(timing.AwaitedFailoverDelay + time.Second/2)
+		f.setReplyDelay(timing.FailoverDelay + time.Second/2)
 		f.interceptNext(1, protocol.TypeGetBalance, protocol.NewError(protocol.CodeUnavailable), false)
 		time.AfterFunc(time.Second, func() { f.setReplyDelay(0) })
 		requireBalanceRead(t, client)
@@ -97,7 +97,7 @@ func TestIdleClientLeavesASecondHungGateway(t *testing.T) {
 			f.interceptNext(1, protocol.TypeGetBalance, nil, true)
 			start := time.Now()
 			requireBalanceRead(t, client)
-			testutil.RequireEqual(t, "latency", time.Since(start).Round(time.Second), timing.AwaitedFailoverDelay)
+			testutil.RequireEqual(t, "latency", time.Since(start).Round(time.Second), timing.FailoverDelay)
 			advanceTime(timing.StableConnectionAge)
 		}
 	})

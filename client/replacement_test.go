@@ -121,7 +121,7 @@ func TestRequestMovesFromASilentGatewayToAnother(t *testing.T) {
 			f.interceptNext(1, protocol.TypeGetBalance, nil, true)
 			start := time.Now()
 			requireBalanceRead(t, client)
-			testutil.RequireEqual(t, "latency", time.Since(start).Round(time.Second), timing.AwaitedFailoverDelay)
+			testutil.RequireEqual(t, "latency", time.Since(start).Round(time.Second), timing.FailoverDelay)
 		}
 		if len(f.Dials) != 3 || f.Dials[0].Address == f.Dials[1].Address || f.Dials[1].Address == f.Dials[2].Address {
 			t.Errorf("dials are %v, expected 3 that alternate between the gateways", f.Dials)
@@ -151,7 +151,7 @@ func TestCongestedLinkIsKept(t *testing.T) {
 		{time.Hour, 20 * time.Second, 2},
 		{time.Hour, 5 * time.Minute, 7},
 		// The new link is as slow as the old one.
-		{0, timing.AwaitedFailoverDelay + time.Second, 2},
+		{0, timing.FailoverDelay + time.Second, 2},
 	} {
 		runSimulated(t, func(t *testing.T, f *fixture) {
 			client := f.startClient("alice")
@@ -183,7 +183,7 @@ func TestBacklogOfASilentLinkSharesOneFrame(t *testing.T) {
 
 func TestLedgerOutageMovesNobody(t *testing.T) {
 	for outage, maxDialCount := range map[time.Duration]int{
-		time.Second: 1, timing.AwaitedFailoverDelay: 2, time.Minute: 2, time.Hour: 30,
+		time.Second: 1, timing.FailoverDelay: 2, time.Minute: 2, time.Hour: 30,
 	} {
 		runSimulated(t, func(t *testing.T, f *fixture) {
 			client := f.startClient("alice")

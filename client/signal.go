@@ -19,11 +19,15 @@ const (
 
 // Offer starts a pair with one frame, which holds a SignalOffer with payload, the
 // request for the first chain, and FindPeers(nextCandidateCount) unless that is
-// 0. See NewPayer for notify. Close the Payer if the candidate declines.
+// 0. See NewPayer for notify. Close the Payer if the candidate declines. While
+// the gateway's replies are slow, Offer fails with CodeOverloaded and a retry time.
 func (c *Client) Offer(candidate Candidate, payload []byte, nextCandidateCount int, notify func()) (*Payer, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()
+	if refusal := c.connection.checkPairing(now); refusal != nil {
+		return nil, refusal
+	}
 	if err := c.queueSignal(candidate.Peer, SignalOffer, payload); err != nil {
 		return nil, err
 	}
@@ -40,11 +44,14 @@ func (c *Client) Offer(candidate Candidate, payload []byte, nextCandidateCount i
 	return payer, nil
 }
 
-// SendSignal relays payload to another viewer, at most once.
+// SendSignal relays payload to another viewer, at most once. An offer fails like Offer.
 func (c *Client) SendSignal(peer PeerID, kind SignalKind, payload []byte) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	now := time.Now()
+	if refusal := c.connection.checkPairing(now); refusal != nil && kind == SignalOffer {
+		return refusal
+	}
 	if err := c.queueSignal(peer, kind, payload); err != nil {
 		return err
 	}

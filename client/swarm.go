@@ -149,7 +149,7 @@ func (s *swarm) findPeers(count int, now time.Time) {
 	}
 	s.findingPeers = true
 	reply := new(protocol.Peers)
-	s.env.requests.startRequest(now, &protocol.FindPeers{Count: uint8(min(count, protocol.MaxPeersPerReply))}, reply, func(_ Timing, refusal *Error) {
+	s.env.requests.startRequest(s.env.times.FindPairTime(now), &protocol.FindPeers{Count: uint8(min(count, protocol.MaxPeersPerReply))}, reply, func(_ Timing, refusal *Error) {
 		s.findingPeers = false
 		if refusal != nil {
 			reply.Candidates = nil

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
-	"github.com/novellastream/chunkpay/internal/viewer/timing"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -130,14 +129,12 @@ func TestFlushRepeatsARefusedRedemptionAtOnce(t *testing.T) {
 	})
 }
 
-func TestUnansweredRedemptionCausesNoEarlyDial(t *testing.T) {
+func TestUnansweredRedemptionMovesToAnotherGateway(t *testing.T) {
 	runSimulated(t, func(t *testing.T, f *fixture) {
 		uploader := f.startClient("uploader")
 		f.startPair(f.startClient("downloader"), uploader).transferChunks(10)
 		f.interceptNext(1, protocol.TypePackedRedeem, nil, true)
-		advanceTime(time.Minute + timing.ReplyTimeout/2)
-		testutil.RequireEqual(t, "dial count", f.countDials(), 2)
-		advanceTime(timing.ReplyTimeout / 2)
+		advanceTime(time.Minute)
 		testutil.RequireEqual(t, "dial count", f.countDials(), 3)
 		testutil.RequireEqual(t, "unredeemed tokens", uploader.Stats().UnredeemedTokens, 0)
 	})

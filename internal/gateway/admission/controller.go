@@ -115,7 +115,11 @@ func (c *Controller) respondToQueue(sample Sample) response {
 	if sample.QueueDelay >= 2*maxQueueDelay && c.queuedPeriodCount <= maxUrgentPeriodCount {
 		return response{0.25, minRateLimit}
 	}
-	return response{0.6, findGuaranteedRate(sample) / 2}
+	if c.queuedPeriodCount == 1 {
+		// A host near its capacity has such a queue now and then, and any limit makes joiners wait for seconds.
+		return keepLimit
+	}
+	return response{0.8, findGuaranteedRate(sample) / 2}
 }
 
 // respondToPath follows the verdict on the path to the viewers.

@@ -36,21 +36,20 @@ func TestReconnection(t *testing.T) {
 
 func TestSpeculation(t *testing.T) {
 	findSpeculation := func(s *Schedule) time.Time { return s.FindSpeculationTime(start) }
-	answered := func(seconds float64, replyTime time.Duration, urgency Urgency) step {
-		return step{seconds, Answered{ReplyTime: replyTime, OpenedAt: start, Urgency: urgency}}
+	answered := func(seconds float64, replyTime time.Duration) step {
+		return step{seconds, Answered{ReplyTime: replyTime, OpenedAt: start}}
 	}
-	succeeded, late := step{0, SpeculationEnded{Outcome: SpeculationSucceeded}}, answered(20, 5*time.Second, Awaited)
+	succeeded, late := step{0, SpeculationEnded{Outcome: SpeculationSucceeded}}, answered(20, 5*time.Second)
 	hung := step{0, SpeculationEnded{Failure: timeoutFailure, IsLoggedIn: true, HasPromptHandshake: true}}
 	runScheduleCases(t, []scheduleCase{
 		{"first dial is prompt", nil, findSpeculation, 0, 0},
 		{"move is followed by a pause", []step{succeeded}, findSpeculation, 20, 80},
 		{"outage of the ledger causes the longest pause", []step{{0, SpeculationEnded{Outcome: SpeculationFoundOutage}}}, findSpeculation, 76.8, 307.2},
 		{"balancer gets another attempt", []step{hung}, findSpeculation, 1, 4},
-		{"timely reply on a new link ends the pause once the link is stable", []step{succeeded, answered(1, 0, Awaited)}, findSpeculation, 10, 10},
+		{"timely reply on a new link ends the pause once the link is stable", []step{succeeded, answered(1, 0)}, findSpeculation, 10, 10},
 		{"late reply pauses the dials", []step{late}, findSpeculation, 96.8, 327.2},
 		{"late reply causes a probe", []step{late}, (*Schedule).ProbeAt, 20.75, 23},
-		{"lasting congestion gets one probe", []step{late, {22, RequestSent{}}, answered(30, 8*time.Second, Awaited)}, (*Schedule).ProbeAt, none, none},
-		{"timely reply ends that pause", []step{late, {22, RequestSent{}}, answered(22, 0, Background)}, findSpeculation, 0, 0},
-		{"late reply to background work causes no probe", []step{answered(20, 5*time.Second, Background)}, (*Schedule).ProbeAt, none, none},
+		{"lasting congestion gets one probe", []step{late, {22, RequestSent{}}, answered(30, 8*time.Second)}, (*Schedule).ProbeAt, none, none},
+		{"timely reply ends that pause", []step{late, {22, RequestSent{}}, answered(22, 0)}, findSpeculation, 0, 0},
 	})
 }

@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	// AwaitedFailoverDelay is the time for which awaited work may have no reply, or only refusals
-	// as unavailable, before the viewer tries another gateway. A gateway answers within 2 s.
-	AwaitedFailoverDelay = 3 * time.Second
-	// ReplyTimeout is that time for background work, and for any request while other frames arrive.
+	// FailoverDelay is the time for which a request may have no reply, or awaited work only
+	// refusals as unavailable, before the viewer tries another gateway. A gateway answers within 2 s.
+	FailoverDelay = 3 * time.Second
+	// ReplyTimeout replaces it while other frames arrive.
 	ReplyTimeout = 30 * time.Second
 )
 
@@ -32,21 +32,18 @@ func (l *LinkStatus) FindSilenceTime() time.Time {
 	if l.OldestSentAt.IsZero() {
 		return time.Time{}
 	}
-	return FindLatest(l.OldestSentAt, l.ReceivedAt).Add(AwaitedFailoverDelay)
+	return FindLatest(l.OldestSentAt, l.ReceivedAt).Add(FailoverDelay)
 }
 
 // FindFailoverTime returns when the connection counts as failing, so that the viewer dials another
-// gateway. A congested network looks like a dead gateway, and an audience that dialed on that suspicion
-// would make the congestion permanent. So background work causes a dial only after a long failure.
+// gateway. The viewers of a silent gateway notice it with their own frames, which are spread already, so they
+// dial promptly. An outage of the ledger concerns every gateway, so background work waits for a longer one.
 func (l *LinkStatus) FindFailoverTime(urgency Urgency) time.Time {
 	failoverAt := FindEarliest(l.ReceivedAt.Add(protocol.IdleTimeout), l.findOutageTime(urgency))
 	if !l.OldestSentAt.IsZero() {
 		failoverAt = FindEarliest(failoverAt, l.OldestSentAt.Add(ReplyTimeout))
 	}
-	if urgency == Awaited {
-		failoverAt = FindEarliest(failoverAt, l.FindSilenceTime())
-	}
-	return failoverAt
+	return FindEarliest(failoverAt, l.FindSilenceTime())
 }
 
 // findOutageTime returns when the gateway has failed to reach the ledger for too long, or zero.
@@ -54,7 +51,7 @@ func (l *LinkStatus) findOutageTime(urgency Urgency) time.Time {
 	if l.OutageStartedAt.IsZero() {
 		return time.Time{}
 	}
-	failoverAt := l.OutageStartedAt.Add(AwaitedFailoverDelay)
+	failoverAt := l.OutageStartedAt.Add(FailoverDelay)
 	if urgency == Background {
 		failoverAt = l.OutageStartedAt.Add(Period / 2)
 	}

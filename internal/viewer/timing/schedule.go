@@ -45,6 +45,8 @@ type Schedule struct {
 	probeAt time.Time
 	// pairingAt ends the delay that the reply to the last join has named.
 	pairingAt time.Time
+	// pairsNotBefore ends the pause of new pairs that a queue has caused.
+	pairsNotBefore time.Time
 }
 
 // NewSchedule returns the schedule of a viewer that has sent nothing. Viewers need different seeds.

@@ -125,6 +125,16 @@ func TestPairingTime(t *testing.T) {
 	})
 }
 
+func TestPairingPause(t *testing.T) {
+	query := func(s *Schedule) time.Time { return s.FindPairTime(toTime(1)) }
+	runScheduleCases(t, []scheduleCase{
+		{"jitter is no queue", []step{{0, Delayed{Excess: 250 * time.Millisecond}}}, query, 1, 1},
+		{"pause follows the queue", []step{{0, Delayed{Excess: 500 * time.Millisecond}}}, query, 8, 8},
+		{"refusal pauses too", []step{{0, Delayed{Excess: 250 * time.Millisecond, IsRefusal: true}}}, query, 4, 4},
+		{"pause has a limit, and never shortens", []step{{0, Delayed{Excess: time.Hour}}, {1, Delayed{Excess: time.Second}}}, query, 30, 30},
+	})
+}
+
 func TestFindFailoverTime(t *testing.T) {
 	for _, testCase := range []struct {
 		name                                       string
@@ -133,8 +143,8 @@ func TestFindFailoverTime(t *testing.T) {
 		expectedAwaited, expectedBackground        float64
 	}{
 		{"idle link", 0, none, none, none, false, 90, 90},
-		{"unanswered request", 0, 10, none, none, false, 13, 40},
-		{"other frames arrive", 20, 10, none, none, false, 23, 40},
+		{"unanswered request", 0, 10, none, none, false, 13, 13},
+		{"other frames arrive", 20, 10, none, none, false, 23, 23},
 		{"other frames keep arriving", 39, 10, none, none, false, 40, 40},
 		{"short outage with a retry", 1, none, 0, 1, true, 3, 91},
 		{"short outage without a retry", 1, none, 0, 1, false, 91, 91},

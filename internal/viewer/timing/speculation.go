@@ -97,13 +97,12 @@ func (s *Schedule) delaySpeculation(delay time.Duration, now time.Time) {
 type Answered struct {
 	ReplyTime time.Duration
 	OpenedAt  time.Time
-	Urgency   Urgency
 }
 
 func (e Answered) apply(s Schedule, now time.Time) Schedule {
 	stableAt := e.OpenedAt.Add(StableConnectionAge)
 	switch {
-	case e.ReplyTime >= AwaitedFailoverDelay && e.Urgency == Awaited:
+	case e.ReplyTime >= FailoverDelay:
 		// The host is alive, so the next silence is probably congestion too.
 		s.delaySpeculation(s.drawJitter(speculationBackoff.Limit), now)
 		s.planProbe(now)
