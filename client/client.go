@@ -45,8 +45,9 @@ type environment struct {
 	// hasCommitment is set by the first commitment.
 	hasCommitment bool
 	// times says when to send and to dial, given the result of findUrgency.
-	times       timing.Schedule
-	findUrgency func() timing.Urgency
+	times         timing.Schedule
+	findUrgency   func() timing.Urgency
+	hasFundedPair func() bool
 	// balance is that of the most recent reply, if hasBalance is set.
 	balance    Balance
 	hasBalance bool
@@ -66,6 +67,7 @@ func New(config Config) (*Client, error) {
 	env, now := &c.environment, time.Now()
 	c.config = config
 	env.times, env.findUrgency = timing.NewSchedule(rand.Uint64()), c.findUrgency
+	env.hasFundedPair = c.opener.hasFundedPayer
 	c.wallet = wallet{env: env, collectContents: c.collectWalletContents, storeLock: make(chan struct{}, 1)}
 	contents, err := c.wallet.open()
 	if err != nil {

@@ -7,9 +7,9 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// recordDelay may pause new pairs. A viewer's first pairs never wait.
+// recordDelay may pause new pairs. A viewer without a funded pair never waits.
 func (e *environment) recordDelay(delayed timing.Delayed, now time.Time) {
-	if e.hasCommitment {
+	if e.hasFundedPair() {
 		e.applyEvent(delayed, now)
 	}
 }

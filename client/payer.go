@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
+	"github.com/novellastream/chunkpay/internal/viewer/timing"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -393,4 +394,7 @@ func (p *Payer) close(now time.Time, abandoned bool) {
 	}
 	p.closed, p.chains, p.retiredChains, p.prepaidBytes = true, nil, nil, 0
 	o.payers = removeElement(o.payers, p)
+	if !o.hasFundedPayer() {
+		o.env.applyEvent(timing.PairsLost{}, now)
+	}
 }

@@ -21,10 +21,12 @@ func (c *Client) findUrgency() timing.Urgency {
 		return timing.Awaited
 	}
 	needsPair := c.swarm.findingPeers || slices.ContainsFunc(c.opener.payers, (*Payer).isAwaitingChain)
-	return timing.Urgency(needsPair && !slices.ContainsFunc(c.opener.payers, (*Payer).hasChain))
+	return timing.Urgency(needsPair && !c.opener.hasFundedPayer())
 }
 
-func (p *Payer) hasChain() bool { return len(p.chains) > 0 }
+func (o *opener) hasFundedPayer() bool {
+	return slices.ContainsFunc(o.payers, func(payer *Payer) bool { return len(payer.chains) > 0 })
+}
 
 func (p *Payer) isAwaitingChain() bool { return p.opening || !p.openDueAt.IsZero() }
 

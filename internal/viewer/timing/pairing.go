@@ -25,7 +25,7 @@ func (e Joined) apply(s Schedule, now time.Time) Schedule {
 // PairingAt returns when the viewer starts to offer pairs to the candidates of its last join.
 func (s *Schedule) PairingAt() time.Time { return s.pairingAt }
 
-// Delayed is a request of a viewer that has had a commitment. It has waited for Excess longer than the
+// Delayed is a request of a viewer with a funded pair. It has waited for Excess longer than the
 // connection's fastest one, or was refused as overloaded with that retry time.
 type Delayed struct {
 	Excess    time.Duration
@@ -38,6 +38,15 @@ func (e Delayed) apply(s Schedule, now time.Time) Schedule {
 	if e.IsRefusal || e.Excess > congestedReplyDelay {
 		s.pairsNotBefore = FindLatest(s.pairsNotBefore, now.Add(min(e.Excess*pairingPauseFactor, maxPairingPause)))
 	}
+	return s
+}
+
+// PairsLost is the end of the last funded pair. An outage of the viewer's own network delays replies too,
+// and its player now waits for new pairs. So the pause ends.
+type PairsLost struct{}
+
+func (PairsLost) apply(s Schedule, _ time.Time) Schedule {
+	s.pairsNotBefore = time.Time{}
 	return s
 }
 
