@@ -15,8 +15,6 @@ const (
 	gainFactor                                     = 1.15
 	// The link may have more to spare after other traffic has ended, so the growth continues from resumedGrowthTime.
 	resumedGrowthTime = 4 * time.Second
-	// limitLifetime exceeds the longest time between two queues on a saturated link.
-	limitLifetime = 15 * time.Second
 )
 
 // growthSchedule decides how fast the rate rises above what the link has carried. Fast growth finds the capacity
@@ -27,8 +25,6 @@ type growthSchedule struct {
 	position, startPosition time.Duration
 	// limitingRate is the proven rate at the last queue that followed growth, or 0.
 	limitingRate float64
-	// limitedAt is the time of the last queue that the growth caused without a gain.
-	limitedAt time.Time
 }
 
 // getGrowth returns the relative growth per second.
@@ -46,9 +42,6 @@ func (g *growthSchedule) advance(elapsed time.Duration) float64 {
 	return factor
 }
 
-// isLimited reports whether the growth keeps meeting the link's capacity.
-func (g *growthSchedule) isLimited(now time.Time) bool { return now.Sub(g.limitedAt) < limitLifetime }
-
 func (g *growthSchedule) restart(position time.Duration, provenRate float64) {
 	g.position, g.startPosition, g.limitingRate = position, position, provenRate
 }
@@ -59,7 +52,7 @@ func (g *growthSchedule) resume() {
 }
 
 // recordQueue follows a queue that began during growth, when the proven rate was earlierRate. It is now provenRate.
-func (g *growthSchedule) recordQueue(earlierRate, provenRate float64, hasOtherCause bool, now time.Time) {
+func (g *growthSchedule) recordQueue(earlierRate, provenRate float64, hasOtherCause bool) {
 	switch hasGained := earlierRate > gainFactor*g.limitingRate; {
 	case hasOtherCause && hasGained && g.limitingRate > 0:
 		g.limitingRate = provenRate
@@ -68,7 +61,6 @@ func (g *growthSchedule) recordQueue(earlierRate, provenRate float64, hasOtherCa
 	case hasOtherCause:
 		g.restart(min(g.position, firstGrowthTime), provenRate)
 	default:
-		g.limitedAt = now
 		g.restart(max(g.startPosition-growthTimeStep, minGrowthTime), provenRate)
 	}
 }

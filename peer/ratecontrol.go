@@ -13,6 +13,8 @@ const (
 	initialRate, minRate = 2e6, 250e3
 	// assumedCapacity is that of a link which has not met a queue yet.
 	assumedCapacity = 5e6
+	// limitLifetime exceeds the usual time between two queues on a saturated link.
+	limitLifetime = 10 * time.Second
 	// A cut keeps between minCutFactor and maxCutFactor of the rate, less with more delay.
 	minCutFactor, maxCutFactor = 0.5, 0.87
 	halvingDelay               = 200 * time.Millisecond
@@ -50,6 +52,8 @@ type rateController struct {
 	// provenRate is the highest throughput without a queue, or 0.
 	provenRate float64
 	growth     growthSchedule
+	// limitedAt is when a queue last began while the throughput was near provenRate.
+	limitedAt time.Time
 	// isRecovering is set from a queue until the link has carried the proven rate again.
 	isRecovering bool
 	// clearTime is the time with samples within targetDelay since the last queue, which began at queuedSince.
@@ -105,7 +109,7 @@ func (c *rateController) estimateCapacity(now time.Time) float64 {
 	switch {
 	case c.queuedSince.IsZero():
 		return max(c.getRate(), assumedCapacity)
-	case c.growth.isLimited(now):
+	case now.Sub(c.limitedAt) < limitLifetime:
 		return c.getSafeRate()
 	default:
 		return c.getRate()
@@ -176,6 +180,9 @@ func (c *rateController) cutRate(delay time.Duration, sample delaySample, now ti
 func (c *rateController) beginEpisode(delay time.Duration, sample delaySample, now time.Time) {
 	c.episode = queueEpisode{rateBefore: c.rate, leastDelay: delay, leastDelayAt: now}
 	c.provenRate = cmp.Or(c.provenRate, initialRate)
+	if sample.throughput >= recoveredFraction*c.provenRate {
+		c.limitedAt = now
+	}
 	if c.clearTime >= minClearTime || c.queuedSince.IsZero() {
 		c.queuedSince = now
 		if sample.isSaturated && c.isRecovering {
@@ -208,7 +215,7 @@ func (c *rateController) followEpisode(delay time.Duration, sample delaySample, 
 	if episode.followsGrowth {
 		earlierRate := c.provenRate
 		c.provenRate = max(provenRateDecay*min(earlierRate, episode.rateBefore), minRate)
-		c.growth.recordQueue(earlierRate, c.provenRate, isLong || hasEndedAbruptly, now)
+		c.growth.recordQueue(earlierRate, c.provenRate, isLong || hasEndedAbruptly)
 	}
 	if isLong {
 		c.growth.resume()

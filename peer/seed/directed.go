@@ -23,6 +23,9 @@ const (
 	// started or sought is idle only until its cache has grown, so its average is longer.
 	spareTimeConstant, playingSpareTimeConstant = 16 * time.Second, time.Minute
 	minSpareFraction                            = 0.35
+	// The spare rate of a slow link that is in use is mostly an error of its estimate, and cannot repay a range.
+	// So a link needs minSpareRate, in bit/s, unless at least unusedSpareFraction of its rate is spare.
+	minSpareRate, unusedSpareFraction = 9e6, 0.9
 	// The interval between requests doubles while the tracker has no range.
 	minRequestInterval, maxRequestInterval = 30 * time.Second, 5 * time.Minute
 	requestTimeout                         = 20 * time.Second
@@ -110,10 +113,15 @@ type rangeOffer struct {
 	client *client.Client
 }
 
-// isIdleLocked reports whether the link has had minSpareFraction of its rate to spare, and still has.
+// isIdleLocked reports whether the link has had enough of its rate to spare for a range, and still has.
 func (s *Seeder) isIdleLocked() bool {
 	rate, spareRate := s.config.Uplink.MeasureRate(s.settings.UploadBitsPerSecond)
-	return min(s.spareRate, float64(spareRate)) >= minSpareFraction*float64(rate)
+	return hasRoomForRange(float64(rate), float64(spareRate), s.spareRate)
+}
+
+func hasRoomForRange(rate, spareRate, meanSpareRate float64) bool {
+	lastingSpareRate, isUnused := min(meanSpareRate, spareRate), spareRate >= unusedSpareFraction*rate
+	return lastingSpareRate >= minSpareFraction*rate && (isUnused || lastingSpareRate >= minSpareRate)
 }
 
 func (s *Seeder) isIdle() bool {
