@@ -25,7 +25,7 @@ func TestCutIsUndoneOnlyIfTheDelayFallsFasterThanAQueueDrains(t *testing.T) {
 		for range minClearTime / probeInterval {
 			addSample(probeInterval, 0)
 		}
-		if isUndone := controller.getRate() >= provenRateDecay*initialRate; isUndone != testCase.isUndone {
+		if isUndone := controller.getRate() >= 0.97*initialRate; isUndone != testCase.isUndone {
 			t.Errorf("%s: the rate is %.0f of %.0f, expected the cut to be undone: %t", name, controller.getRate(), float64(initialRate), testCase.isUndone)
 		}
 	}
