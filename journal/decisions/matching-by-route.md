@@ -35,18 +35,20 @@ Each row is one run on 3 or 4 virtual AMD EPYC cores. Two runs of one version di
 | And searches for local uploaders, distant chunks that wait for them, and standby pairs that yield | 53.9% (a) and 52.8% | 43.2 and 43.8% | 91.8 and 91.6% | 0.096 and 0.099 | 9,255 and 9,392 |
 | And subflows for local pairs while other networks use the uplink | 54.0% | 43.7% | 91.5% | 0.107 | 9,740 |
 | The same with 5% of `false-nat` liars | 51.9% | 43.6% | 75.2% | Not comparable | 24,680 |
+| The first row with 5% of `never-serve` liars | 17.9% | 42.1% | 70.9% | Not comparable | 26,055 |
 
 (a) The simulated network lagged by over 400 ms in these runs, with idle cores: its goroutines were saturated. It now has one for each 150 viewers.
 
 The parts within one row were not measured apart. The subflows' gain is within the noise, although they cut the external bytes that fast uploaders sent beside a local transfer by 30%.
-The liars cost no offload, but viewers that lack supply keep trying them, which opens 2.5 times the chains.
+The liars cost no offload, but viewers that lack supply keep trying them, which opens 2.5 times the chains. The last row shows that
+this does not come from matching by route.
 
 **The whole workload misses the target of 50%.** One run of 420 s kept 47.2% within one ISP, at an offload of 36.0%, and 91.2% of offers connected. It has no control run without locality.
 A maximum flow over a drawn audience, without seeders or lossy paths, bounds the share at 59% there and at 74% in the slice: most swarms have few viewers for each ISP and position.
 
 The second wrong guess was that weights and the queue would suffice. Counting each transfer by its uploader's state showed where the rest goes. Of the external chunks in the third row,
-42% were sent while every local pair was sending at its path's limit, 24% while a local pair had no request, 29% with no local downloader, and 4% while one waited for a token.
-Refusing external downloaders was not built: two points of offload would buy under three points of the share.
+42% were sent while every local pair was already sending, 24% while a local pair had no request, 29% with no local downloader, and 4% while one waited for a token.
+Refusing external downloaders was not built: two points of offload would buy under three points of the share, and the offload is below its own target of 45%.
 
 ## The tracker's cost
 
