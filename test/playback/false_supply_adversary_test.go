@@ -44,7 +44,7 @@ func (f *fixture) startLiars(t *testing.T, count int, strategy liar.Strategy) *l
 		DialGateway: func(ctx context.Context, _ int) (client.Conn, error) {
 			return (&client.TLSDialer{TLS: viewerTLS}).Dial(ctx, f.Config.Nodes(config.RoleGateway)[0].Address)
 		},
-		DrawSwarm:    func() *liar.Swarm { return &liar.Swarm{Name: formatSwarm(t), ChunkCount: chunkCount} },
+		DrawSwarm:    func() *liar.Swarm { return &liar.Swarm{Name: formatSwarm(t), ChunkCount: f.chunkCount} },
 		GetTransport: func(int) peer.Transport { return transport },
 	})
 	t.Cleanup(liars.Stop)

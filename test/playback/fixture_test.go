@@ -43,16 +43,21 @@ const (
 // and accounts, which are named after it.
 type fixture struct {
 	*cluster.Cluster
-	admin     *adminclient.Client
-	catalog   *synthetic.Catalog
-	originURL string
-	settings  *admin.Settings
+	admin   *adminclient.Client
+	catalog *synthetic.Catalog
+	// chunkCount is the length of the title.
+	chunkCount uint32
+	originURL  string
+	settings   *admin.Settings
 }
 
-func startFixture(t *testing.T) *fixture {
+func startFixture(t *testing.T) *fixture { return startFixtureWithTitleLength(t, chunkCount) }
+
+func startFixtureWithTitleLength(t *testing.T, chunkCount uint32) *fixture {
 	f := &fixture{
-		Cluster: clustertest.Start(t, cluster.Options{GatewayCount: 1}),
-		catalog: testutil.Must(synthetic.NewCatalog(1, 1, chunkCount*synthetic.ChunkDuration)),
+		Cluster:    clustertest.Start(t, cluster.Options{GatewayCount: 1}),
+		catalog:    testutil.Must(synthetic.NewCatalog(1, 1, time.Duration(chunkCount)*synthetic.ChunkDuration)),
+		chunkCount: chunkCount,
 	}
 	f.admin = testutil.Must(adminclient.New(f.Config, ""))
 	f.settings = testutil.Must(f.admin.GetSettings(t.Context()))
@@ -80,6 +85,8 @@ type viewerOptions struct {
 	unfunded   bool
 	settings   peer.Settings
 	policy     peer.Policy
+	// usesDefaultBuffer leaves a zero UrgentWindow and ReadAhead to package peer, instead of shortening them.
+	usesDefaultBuffer bool
 	// interceptWrite, if set, replaces each Write of the viewer's peer connections.
 	interceptWrite func(conn peer.Conn, data []byte) (int, error)
 }
@@ -131,7 +138,10 @@ func (f *fixture) startViewer(t *testing.T, name string, options viewerOptions) 
 	if options.connection == nil {
 		clientConfig = f.buildClientConfig(t, v.subject, amount)
 	}
-	options.policy.UrgentWindow, options.settings.ReadAhead = urgentWindow, cmp.Or(options.settings.ReadAhead, readAhead)
+	if !options.usesDefaultBuffer {
+		options.policy.UrgentWindow = cmp.Or(options.policy.UrgentWindow, urgentWindow)
+		options.settings.ReadAhead = cmp.Or(options.settings.ReadAhead, readAhead)
+	}
 	v.Peer = testutil.Must(peer.New(peer.Config{
 		Title: options.title, Swarm: cmp.Or(options.swarm, formatSwarm(t)), Client: clientConfig, Connection: options.connection,
 		Transports: []peer.Transport{transport}, Settings: options.settings, Policy: options.policy,
@@ -145,7 +155,7 @@ func (f *fixture) startViewer(t *testing.T, name string, options viewerOptions) 
 func (f *fixture) startUploader(t *testing.T, name string, bitsPerSecond int64, options viewerOptions) *viewer {
 	options.settings.OriginOnly, options.unfunded = true, true
 	v := f.startViewer(t, name, options)
-	v.play(0, chunkCount)
+	v.play(0, f.chunkCount)
 	v.updateSettings(peer.Settings{UploadBitsPerSecond: bitsPerSecond})
 	testutil.Must(v.Client().GetBalance(t.Context())) // The announcement precedes it.
 	return v
