@@ -18,13 +18,6 @@ import (
 // A viewer's downloaders play behind it, so they still need the end of a title when it starts the next.
 // Its earlier Peer therefore keeps serving them, until each has moved on and taken its pair along.
 
-const (
-	// minServingTime covers the time for which the tracker may still name a viewer in its earlier title.
-	minServingTime = client.ExchangeInterval + pairing.ConnectTimeout
-	// maxServingTime bounds the uploads that follow the last renewal of the viewer's ticket for that title.
-	maxServingTime = protocol.MaxTicketLifetime
-)
-
 // earlierPeer is a Peer from its HandOver until it has closed.
 type earlierPeer struct {
 	*Peer
@@ -174,7 +167,7 @@ func (e *earlierPeer) isNeeded(elapsed time.Duration) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	hasSinks := len(e.uploader.sinks)+len(e.uploader.standbySinks) > 0
-	return e.uploader.getMaxSinksLocked() > 0 && e.cache.size > 0 && elapsed < maxServingTime && (hasSinks || elapsed < minServingTime)
+	return e.uploader.getMaxSinksLocked() > 0 && e.cache.size > 0 && pairing.ServesEarlierTitle(elapsed, hasSinks)
 }
 
 func (c *Connection) limitEarlierPeers() {

@@ -30,10 +30,11 @@ func (v *viewer) SwitchTitle(title int32) (waitForEarlierTitle func()) {
 	return func() {}
 }
 
-// changeTitle leaves the viewer's uploads as they are, since its earlier Peer keeps serving them.
+// changeTitle leaves the uploads of the current title as they are, since the earlier Peer keeps serving them.
 // The slots remain too, since the workload gives the viewer as many pairs in the next title.
 func (v *viewer) changeTitle(title int32, now time.Time) {
 	v.announce(now)
+	v.stopServingEarlierTitle(now)
 	v.swarm.removeUploader(v)
 	handover := v.planner.HandOver()
 	for _, plan := range handover.Pairs {
@@ -45,6 +46,7 @@ func (v *viewer) changeTitle(title int32, now time.Time) {
 
 	v.title, v.swarmName = title, v.driver.FormatSwarm(title)
 	v.earlierSwarm, v.swarm = v.swarm, v.loop.getSwarm(v.swarmName)
+	v.switchedAt, v.servesEarlierTitle = now, true
 	v.position, v.positionAt, v.initialHeldCount = 0, now, 0
 	v.planner, v.ticket = pairing.NewPlanner(v, v.client), nil
 	v.addToUploaders()
@@ -54,7 +56,37 @@ func (v *viewer) changeTitle(title int32, now time.Time) {
 }
 
 // servesSwarm reports whether the viewer accepts offers from the viewers of other.
-func (v *viewer) servesSwarm(other *swarm) bool { return v.swarm == other || v.earlierSwarm == other }
+func (v *viewer) servesSwarm(other *swarm) bool {
+	return v.swarm == other || v.servesEarlierTitle && v.earlierSwarm == other
+}
+
+// isInEarlierTitle reports whether the downloader of upload plays the title that the viewer has left.
+func (v *viewer) isInEarlierTitle(upload *pair) bool {
+	return upload.downloader.swarm == v.earlierSwarm && v.earlierSwarm != v.swarm
+}
+
+// limitEarlierTitle ends the uploads of the earlier title when the shipped peer would.
+func (v *viewer) limitEarlierTitle(now time.Time) {
+	if !v.servesEarlierTitle {
+		return
+	}
+	hasDownloaders := slices.ContainsFunc(v.uploads, v.isInEarlierTitle)
+	if !pairing.ServesEarlierTitle(now.Sub(v.switchedAt), hasDownloaders) {
+		v.stopServingEarlierTitle(now)
+	}
+}
+
+func (v *viewer) stopServingEarlierTitle(now time.Time) {
+	if !v.servesEarlierTitle {
+		return
+	}
+	v.servesEarlierTitle = false
+	for _, upload := range slices.Clone(v.uploads) {
+		if v.isInEarlierTitle(upload) {
+			upload.close(now, false)
+		}
+	}
+}
 
 // startResuming follows the steps of a kept pair of package peer.
 func (p *pair) startResuming(now time.Time) {

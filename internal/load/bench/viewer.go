@@ -17,6 +17,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/load/workload"
 	"github.com/novellastream/chunkpay/internal/viewer/pairing"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/peer"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -52,6 +53,9 @@ type viewer struct {
 	swarmName string
 	// earlierSwarm is that of the viewer's previous title, or nil.
 	earlierSwarm *swarm
+	// servesEarlierTitle is set from switchedAt until the viewer stops uploading to earlierSwarm.
+	servesEarlierTitle bool
+	switchedAt         time.Time
 	// account is zero, and ticket nil, until the gateway has named them.
 	account   payword.AccountID
 	ticket    *client.Ticket
@@ -170,18 +174,43 @@ func (v *viewer) announce(now time.Time) {
 		v.client.Report(client.Report{PeerKiB: uint32(peerKiB), OriginKiB: uint32(playedKiB - peerKiB), PlayMillis: uint32(elapsed.Milliseconds())})
 	}
 	v.announcedAt = now
-	playedCount := uint32(now.Sub(v.positionAt).Seconds() * workload.ChunksPerSecond)
-	// Announce fails only for a title that client.New has already refused.
-	_ = v.client.Announce(client.Announce{
-		Title:           v.swarmName,
-		Position:        v.position + playedCount,
-		ChunksPerMinute: 60 * workload.ChunksPerSecond,
-		HeldBehind:      min(v.initialHeldCount+playedCount, uint32(v.session.Upload.CacheMiB*(1<<20)/payword.ChunkSize)),
-		HeldAhead:       3 * workload.ChunksPerSecond,
-		SpareKbps:       v.spareKbps,
-		Transports:      transportBits,
-		Reachability:    usualReachability,
-	})
+	_ = v.client.Announce(v.buildAnnouncement(now)) // It fails only for a title that client.New has already refused.
+}
+
+func (v *viewer) buildAnnouncement(now time.Time) client.Announce {
+	playedCount, readAhead := v.countPlayedChunks(now), peer.DefaultReadAhead
+	if v.spareKbps == 0 {
+		readAhead = peer.DefaultReadAheadWithoutUpload
+	}
+	announcement := client.Announce{
+		Title:        v.swarmName,
+		Position:     v.position + playedCount,
+		HeldBehind:   min(v.initialHeldCount+playedCount, uint32(v.session.Upload.CacheMiB*(1<<20)/payword.ChunkSize)),
+		HeldAhead:    uint32(readAhead.Seconds() * workload.ChunksPerSecond),
+		SpareKbps:    v.spareKbps,
+		Transports:   transportBits,
+		Reachability: usualReachability,
+	}
+	if !v.isLingering {
+		announcement.ChunksPerMinute = 60 * workload.ChunksPerSecond
+	}
+	return announcement
+}
+
+// countPlayedChunks returns the number of chunks played since positionAt.
+func (v *viewer) countPlayedChunks(now time.Time) uint32 {
+	if v.isLingering {
+		return 0
+	}
+	return uint32(now.Sub(v.positionAt).Seconds() * workload.ChunksPerSecond)
+}
+
+// stopPlayback makes the viewer a lingering one, whose position no longer advances.
+func (v *viewer) stopPlayback(now time.Time) {
+	playedCount := v.countPlayedChunks(now)
+	v.position += playedCount
+	v.initialHeldCount += playedCount
+	v.positionAt, v.isLingering = now, true
 }
 
 // usualReachability gives announcements and candidates the size that those of browsers have. The
@@ -288,6 +317,7 @@ func (v *viewer) tick(now time.Time) {
 		return
 	}
 	v.payDueChunks(now)
+	v.limitEarlierTitle(now)
 	if now.After(v.nextReplaceAt) {
 		v.endExpiredPairs(now)
 	}
@@ -377,8 +407,10 @@ func (v *viewer) Linger(ctx context.Context) {
 	if v.spareKbps == 0 {
 		return
 	}
-	v.loop.call(func(time.Time) {
-		v.isLingering = true
+	v.loop.call(func(now time.Time) {
+		v.announce(now) // This reports the last playback, and the next announcement replaces it.
+		v.stopPlayback(now)
+		v.announce(now)
 		v.planner.Restart()
 	})
 	_ = sleep.Until(ctx, v.client.FindDepartureTime()) // The viewer leaves in either case.
