@@ -37,6 +37,7 @@ No run stalled. After a fall, the viewer first plays what it has bought ahead.
   The peers' bytes now only explain a shortfall, and never raise the estimate.
 - **"The latency is the least of the last few small responses."** Audio waits behind video in the downlink's queue. In a browser test on a loaded host, Shaka then chose 4 Mbit/s on a CDN of 3.5, and an inflated latency
   is the likely cause, since subtracting it doubles the rate of a short load. The latency is now the least of the whole title, and explains at most a quarter of a load. The results above precede this change.
+  One run after it gave the indexes 19 and 18, against the plain player's 18. The first of those viewers estimated 4.0 Mbit/s in place of 4.3, just below what 2.5 Mbit/s needs, and so played five more segments at 1 Mbit/s before the rise.
 
 ## Limits
 

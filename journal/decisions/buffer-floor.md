@@ -44,7 +44,7 @@ The last rule stays for players with a long buffer, which this model lacks ([pla
 
 | | 0.5.0 | Now | Plain hls.js |
 | --- | --- | --- | --- |
-| An outage of 10 s, beside a slow uploader | A stall of 4.7 s | None, in two runs, with 15.7 and 15.9 s buffered | None |
+| An outage of 10 s, beside a slow uploader | A stall of 4.7 s | None, in three runs, with 15.7 to 15.9 s buffered | None |
 | Ten viewers for 240 s: time under 6 s; stalls; bit rate | 20 to 30% | 0%; none; 5.19, 5.18 and 5.17 Mbit/s | 0%; none; 5.19 Mbit/s |
 
 ## What the floor broke
