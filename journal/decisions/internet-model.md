@@ -134,4 +134,4 @@ The rule was chosen with these two results in view, so their agreement is no ind
 - A second `Offer` between two hosts is a second connection with its own window on the same queues.
 - `internet.Host.Profile` has the NAT kind and the address family, for a transport that reports them. A viewer's source address names its ISP and region.
 - All hosts have one clock, so a test of one-way delays must add an offset itself.
-- An unreliable channel is not built, since `peer.Conn` has none. It needs a span that `sendPackets` takes first, that `passLink` drops without a gap, and that `receivePacket` delivers at once.
+- The unreliable channel came with [the new controller](uplink-delay.md), and [a later entry](lossy-paths.md#chromiums-stall) explains the stall.

@@ -14,6 +14,8 @@ const (
 	maxUploaderCount = 8
 	// uplinkEfficiency is the part of a clean uplink that the shipped rate controller uses.
 	uplinkEfficiency = 0.8
+	// subflowGain is the rate of a pair with all its subflows, in units of one connection's.
+	subflowGain = 2.7
 )
 
 // audience is the viewers of one rendition. A swarm has the viewers of one title and one rendition.
@@ -58,10 +60,8 @@ func (m *model) computeCapacity(class workload.UploadClass, profile *internet.Pr
 	if len(m.workload.ListSites()) > 0 {
 		mbps = profile.UploadMbps
 	}
-	if network := m.workload.Network; network != nil {
-		// The shipped rate controller takes a pair's recovery from loss for a queue on its uplink, and cuts
-		// the one rate that all pairs share. So an uploader sends in all about what one pair could carry.
-		mbps = min(uplinkEfficiency*mbps, internet.EstimatePairMbps(network, *profile, *m.drawProfile()))
+	if m.workload.Network != nil {
+		mbps *= uplinkEfficiency
 	}
 	return mbps / m.audience.mbps
 }
@@ -72,7 +72,7 @@ func (m *model) drawPairRate(downloader, uploader *internet.Profile) float64 {
 	case network == nil && m.random.Float64() >= m.UnreachableFraction:
 		return math.Inf(1)
 	case network != nil && internet.CanConnect(m.workload.Seed, *downloader, *uploader):
-		return internet.EstimatePairMbps(network, *downloader, *uploader) / m.audience.mbps
+		return subflowGain * internet.EstimatePairMbps(network, *downloader, *uploader) / m.audience.mbps
 	default:
 		return 0
 	}

@@ -8,13 +8,13 @@ import (
 	"github.com/novellastream/chunkpay/internal/load/workload"
 )
 
-// The expected values are the offloads of sim, from journal/decisions/internet-model.md.
+// The expected values are the offloads of sim, from journal/decisions/uplink-delay.md.
 func TestOffloadOnANetworkIsNearThatOfSim(t *testing.T) {
-	for name, expected := range map[string]float64{"internet": 0.185, "internet-hard": 0.057} {
-		offload, _ := computeShares(loadScaled(name), Options{})
+	for name, run := range map[string]struct{ scale, offload float64 }{"internet": {0.001, 0.36}, "internet-hard": {0.0002, 0.257}} {
+		offload, _ := computeShares(testutil.Must(testutil.Must(workload.Load(name)).Scale(run.scale)), Options{})
 		t.Logf("%s: %.3f", name, offload)
-		if math.Abs(offload-expected) > MaxErrorPoints/100.0 {
-			t.Errorf("%s: the offload is %.3f, expected %v within %d points", name, offload, expected, MaxErrorPoints)
+		if math.Abs(offload-run.offload) > MaxErrorPoints/100.0 {
+			t.Errorf("%s: the offload is %.3f, expected %v within %d points", name, offload, run.offload, MaxErrorPoints)
 		}
 	}
 }
@@ -31,7 +31,7 @@ func TestNetworkAndRenditionsLimitThePeerShare(t *testing.T) {
 	}
 	baseline := computePeerShare(func(*workload.Workload) {})
 	for name, modify := range map[string]func(*workload.Workload){
-		"loss":           func(w *workload.Workload) { w.Network.AccessClasses[0].LossFraction = 0.002 },
+		"loss":           func(w *workload.Workload) { w.Network.AccessClasses[0].LossFraction = 0.05 },
 		"symmetric NATs": func(w *workload.Workload) { w.Network.NATFractions = workload.NATFractions{Symmetric: 1} },
 		"switches":       func(w *workload.Workload) { w.Viewers.SwitchesPerHour = 60 },
 		"two renditions": func(w *workload.Workload) {

@@ -29,6 +29,9 @@ const (
 	minShortage      = 1.5 / 64
 	minSpareFraction = 0.35
 	seedReturn       = 10
+	// On a network, a seeder has to discover its capacity, and only a fast link seeds while it is in use.
+	// networkSeedEfficiency is the part of the idle capacity that then seeds. It is fitted to sim.
+	networkSeedEfficiency = 0.5
 
 	// A snapshot has at most maxSwarmSize viewers; larger swarms have the same share.
 	maxSwarmSize = 2000
@@ -78,6 +81,9 @@ func computeShares(source *workload.Workload, options Options) (offload, peerSha
 		total.addScaled(m.sampleTitles(), m.audience.fraction*m.audience.mbps/source.ComputeMeanMbps())
 	}
 	seeded := min(total.idle, total.shortage)
+	if source.Network != nil {
+		seeded *= networkSeedEfficiency
+	}
 	if options.NoSeeding {
 		seeded = 0
 	}
