@@ -43,6 +43,8 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [Failover, slow disks and restart time](decisions/leader-failover.md)
 - [Stalls while a replica catches up](decisions/catch-up.md)
 - [When a replica counts as rebuilt](decisions/replica-files.md)
+- [A broker that is short of CPU hands over](decisions/short-of-cpu.md)
+- [Zones and leader zones](decisions/zones.md)
 
 ## History, backup and restore
 
@@ -56,6 +58,7 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [A restore changes no account](decisions/restore-changes-no-account.md)
 - [Writer IDs show whether one state descends from another](decisions/writer-ids.md)
 - [One way to discard history](decisions/one-way-to-discard-history.md)
+- [An off-site mirror of checkpoints and tails](decisions/off-site-backup.md)
 
 ## Gateways
 
@@ -100,6 +103,14 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [An upload rate that follows the link](decisions/upload-rate.md)
 - [Directed seeding](decisions/directed-seeding.md)
 - [The model of `chunkpay estimate`](decisions/offload-model.md)
+- [Subflows for lossy paths](decisions/lossy-paths.md)
+- [Matching by NAT and network](decisions/matching-by-route.md)
+- [Native viewers on real networks](decisions/native-networks.md)
+- [Pairs that recover from a change of network](decisions/network-changes.md)
+- [Pairs that outlast a switch of rendition](decisions/pairs-across-renditions.md)
+- [Pairs, chains and the cache across a change of title](decisions/pairs-across-titles.md)
+- [STUN in the product, and what it costs](decisions/stun.md)
+- [A rate controller that sees only its own uplink](decisions/uplink-delay.md)
 
 ## Titles, players and apps
 
@@ -117,6 +128,9 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [Premium renditions are removed from the playlist](decisions/premium-filter.md)
 - [A manifest has a signed publication number](decisions/publication-number.md)
 - [Each adapter refuses a buffer that the loader has not returned](decisions/verified-buffers.md)
+- [A bandwidth estimate that stays current](decisions/bandwidth-estimate.md)
+- [A buffer floor and a longer read-ahead](decisions/buffer-floor.md)
+- [A monthly upload limit](decisions/monthly-upload-limit.md)
 
 ## Security
 
