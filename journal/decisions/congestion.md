@@ -1,5 +1,7 @@
 # Congested networks
 
+Partly replaced by [Which of the client's overload controllers remain](client-controllers.md).
+
 ## Problem
 
 At full size, `redemption-burst.json` saturated the network and never recovered ([the run](full-size-runs.md)). Brokers and gateways refuse

@@ -1,5 +1,7 @@
 # Making overload end
 
+Partly replaced by [Which of the client's overload controllers remain](client-controllers.md).
+
 ## Problem
 
 With a packet budget of 1.5 times the demand, 30 s of congestion started a collapse. Five minutes after it, 1,970 of 8,350 viewers were

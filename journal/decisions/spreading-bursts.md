@@ -1,0 +1,81 @@
+# Spreading the work that nobody waits for
+
+## The problem
+
+In [every burst and failure](burst-baselines.md), the gateway hosts ran out of packets, because each client reacted at once: it closed, retried, dialed or paired in the second in which
+its whole audience did. At a budget of 0.75 packets for each viewer-second, 0.5.0 passed only `exits`.
+
+## The design
+
+Package `internal/viewer/timing` decides when a client sends and dials. Its `Schedule` is a value that includes its random generator, so `Apply(event, now)` is a pure function, and the tests
+check whole distributions over 1,000 seeds. The client supplies one further input, the urgency: whether a caller is blocked, or a player has no funded pair. A frame carries all pending work, so one
+urgency for the whole viewer is enough. [The manual](../../docs/client.md#bursts) has the rules.
+
+- **The surge needs no change to the pairing policy.** The client holds the candidates of the `Join` until their time, and later searches share that reply. Each gateway process detects the surge by itself, against the
+  audience that it has had for 30 to 60 s. A load driver's set-up has no such audience, and so is not delayed. Neither is the first crowd on a new cluster.
+- **A leaver needs no message.** It stays an ordinary uploader until 1 s before its next frame. A withdrawal would cost the frame that lingering saves. Declining new pairs meanwhile was not tried.
+- **Trackers needed no change.** A gateway withdraws a viewer whose connection ends, and a tracker leaves out the viewers of a silent gateway.
+- **`bench` hid part of the cost.** It counted no pairs or payments as due while a viewer had no gateway. It now does, except in a `disconnect` event.
+
+## Results
+
+The method is that of [the baselines](burst-baselines.md). The table is of commit 81ee2780, which lacked the pause of new pairs, with seeds 1 to 3. About 26 scenarios ran side by side on 32 virtual cores, with a generator lag of at most 13 ms.
+
+| Scenario and budget | 0.5.0 | Passes | First commitment, p99 | Peak ratio under the budget |
+| --- | --- | --- | --- | --- |
+| `exits`, 0.75 | Passes | 3 of 3 | 0.25 to 0.27 s | 1.27 to 1.32 |
+| `exits`, 0.39 | Fails | **1 of 3** | 0.45, 87 and 18 s | 1.37 to 1.58 |
+| `burst`, 0.75 | Fails | 3 of 3 | 0.25 to 0.30 s | 1.48 to 1.76 |
+| `flash`, 0.75 | Fails | 3 of 3 | 0.36 to 0.63 s | 2.62 to 2.84 |
+| `slow-broker`, 0.75 | Fails | 3 of 3 | 0.25 to 0.32 s | |
+| `zone`, 0.75, with the prompt dial below | Fails | **2 of 3** | 0.56, 0.46 and 2.4 s | 1.43 to 1.55 |
+
+With the pause of new pairs, `exits` passed at 0.39 in its only run. The lowest passing budgets were not searched, and `sim` was not run.
+
+These scenarios inject their faults from outside the workload, so `latency_ms.deferred` and `latency_ms.reconnect` have no samples, and the delayed requests count as opens and redemptions. In one run of `flash`, their p99 was FLASH.
+A reconnection now takes up to 55 s by design.
+
+What each change gained by itself, in one run each:
+
+| Change | Gain |
+| --- | --- |
+| Retries and reconnections | `slow-broker` passed at 0.75 with a p99 of 0.79 s, before brokers handed over their shards. The killed gateway of `flash` causes 1.5 times the steady packets, and caused 13.5 times |
+| Half of the leavers linger | The peak ratio of `exits` without a budget fell from 1.66 to 1.28 |
+| The surge | It was not run alone. The joins of `flash` peak at 2.7 under the budget, and had 4.05 without one |
+
+## A silent gateway: waiting was the wrong guess
+
+The first design made no speculative dial for background work until a request had waited for 30 s. A fixed wait does not spread anything. It left the other hosts idle for 30 s, and then added the dials to the exits.
+The viewers of a silent host notice it with their own frames, which are spread over a period already.
+
+| `zone` at 0.75; the dial follows an unanswered frame after | Passes | First commitment, p99 | Peak ratio | Token age, p99 |
+| --- | --- | --- | --- | --- |
+| 30 s | 0 of 3 | 59, 8.9 and 28 s | 2.24 to 2.32 | 83 to 111 s |
+| 30 s, with admission by share at a threshold of 100 ms | 0 of 3 | 46, 45 and 74 s | 2.15 to 2.26 | 85 to 127 s |
+| 30 s, and admission ignores one queued second and then falls by 20% | 2 of 3 | 56, 0.63 and 0.82 s | 2.16 to 2.26 | 78 to 118 s |
+| A uniform 3 to 58 s | 0 of 3 | 2.6, 1.0 and 4.7 s | 1.98 to 2.02 | 83 to 85 s |
+| The same, with that admission | 0 of 3 | 39, 2.6 and 2.5 s | 1.89 to 2.08 | 81 to 95 s |
+| **3 s** | 2 of 3 | 0.56, 0.46 and 2.4 s | 1.43 to 1.55 | 55 s |
+
+The prompt dial made no collapse at a budget of 0.35 worse: `exits` missed 2.1 to 4.0% of its payments with it, and 2.7 to 3.8% without. So it stays, together with the gentler admission.
+The order of this scenario's two events favours it, since most viewers have moved before the exits begin. Background work still waits for 27 s before it dials because of an outage of the ledger.
+
+## Retries must share their time
+
+The first design spread each refused request, but left each its own back-off. A viewer has dozens of pending requests in an outage, one for each cancelled chain. In 7 minutes without a broker, viewers sent 0.13 frames a second,
+which filled a budget of 0.75, and payments were normal only 105 to 120 s after the brokers' return. Now all refused requests share one time, except that a blocked call keeps its own, so that nothing delays a purchase.
+
+FINAL
+
+## The standby reserve
+
+Exits raise a viewer's churn, and so its reserve. Two rules kept it from growing, in one run of `exits` each without a budget. The counts are of seconds 30 to 110.
+
+| The reserve | Opens | Frames of replacements | Packets | Peak ratio |
+| --- | --- | --- | --- | --- |
+| **Follows the churn** | 59,948 | 5,262 | 164,938 | 1.28 |
+| Never exceeds a new viewer's | 54,624 | 6,612 | 166,873 | 1.33 |
+| Follows the churn of the period before the last | 54,859 | 6,571 | 164,005 | 1.31 |
+
+A standby chain shares a frame, whereas a replacement without one forces a frame. So a smaller reserve saves the ledger 9% of its opens, and the gateways nothing. The reserve is unchanged, and
+[the last rule](../../experiments/reservegrowth/README.md) is an experiment.
