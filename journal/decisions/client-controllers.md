@@ -38,4 +38,5 @@ Deleting the short pause too was a wrong guess, which one pair of runs of `burst
 No variant has both payments and first commitments normal within 120 s of the burst. `flash` and `zone` had not recovered by second 240 in any variant. In both, two hosts carry the viewers, with a budget of 2,150 packets a second together.
 In `flash`, that is less than the steady load of 2,400, and nothing moves connected viewers to the host that has restarted. In `zone`, it leaves about 750 for 3,000 reconnections of 25 packets each.
 
-PENDING
+In `zone`, 200 to 320 redemptions were outstanding at the end with every controller, and 660 to 2,100 with none. That sweep added violations and pending redemptions together. Three separate runs of `zone`, one of them with the final client,
+had no violation, and left 339, 1,650 and 1,387 redemptions in their viewers' wallets, for the next session. So the deletion also costs leavers a later redemption in a collapse that lasts for minutes. [K325](../bugs/K325-recovery-below-the-budget.md) lists what is open.

@@ -30,9 +30,9 @@ The method is that of [the baselines](burst-baselines.md). The table is of commi
 | `slow-broker`, 0.75 | Fails | 3 of 3 | 0.25 to 0.32 s | |
 | `zone`, 0.75, with the prompt dial below | Fails | **2 of 3** | 0.56, 0.46 and 2.4 s | 1.43 to 1.55 |
 
-With the pause of new pairs, `exits` passed at 0.39 in its only run. The lowest passing budgets were not searched, and `sim` was not run.
+With the pause of new pairs, an earlier build passed `exits` at 0.39 in its only run. The final client (6f563007), with the gentler admission, ran only `zone` at 0.75: it passed with seeds 1 and 3, with a p99 of 0.69 and 0.79 s. The lowest passing budgets were not searched, and `sim` was not run.
 
-These scenarios inject their faults from outside the workload, so `latency_ms.deferred` and `latency_ms.reconnect` have no samples, and the delayed requests count as opens and redemptions. In one run of `flash`, their p99 was FLASH.
+These scenarios inject their faults from outside the workload, so `latency_ms.deferred` and `latency_ms.reconnect` have no samples, and the delayed requests count as opens and redemptions. In one run of `flash`, their p99 was 0.26 and 17.6 s.
 A reconnection now takes up to 55 s by design.
 
 What each change gained by itself, in one run each:
@@ -65,7 +65,9 @@ The order of this scenario's two events favours it, since most viewers have move
 The first design spread each refused request, but left each its own back-off. A viewer has dozens of pending requests in an outage, one for each cancelled chain. In 7 minutes without a broker, viewers sent 0.13 frames a second,
 which filled a budget of 0.75, and payments were normal only 105 to 120 s after the brokers' return. Now all refused requests share one time, except that a blocked call keeps its own, so that nothing delays a purchase.
 
-FINAL
+That did not end the problem. With it, at commit 6f563007, viewers still sent up to 0.08 retry frames a second, where the rule allows about 0.03, and the budget was full again. The cause of the rest was not traced.
+After the brokers' return, the viewers' new pairs filled the budget too. Payments reached 96% after 100 to 110 s, and first commitments were normal after 110 s, so **the goal of 90 s is missed** at this budget.
+The run had no violation and no refused redemption, and left 19 redemptions in wallets. It was not run without a budget.
 
 ## The standby reserve
 
