@@ -36,8 +36,11 @@ These runs had scale 0.004, both gateways in a, and two reserved cores of a busy
 | Seed 1 | 225 and 328 | 250 and 340 | 12 | Not run |
 | Seed 2 | 229 and 307 | 252 and 332 | 25 | 319 and 496 |
 | Seed 3 | 221 and 274 | 246 and 344 | **70** | 295 and 492 |
+| Seed 4 | 217 and 283 | 246 and 315 | 33 | Not run |
+| Seed 5 | 215 and 315 | 238 and 336 | 20 | Not run |
+| Seed 6 | 215 and 295 | 246 and 336 | **41** | Not run |
 
-The goal was a difference of at most 40 ms. The median rises by about 25 ms, which is the one remaining crossing. The p99 of one region alone varies by more than the goal allows.
+The goal was a difference of at most 40 ms. Four of six pairs meet it, and the medians of the p99 differ by 35 ms. The p50 rises by about 25 ms, which is the one remaining crossing. The p99 of one region alone varies by more than the goal allows.
 
 The next runs had gateways in a and b, the leader zones a and b, and scale 0.002, on a host with a load average of 80. The region falls silent without a reset. The time is until new deposits to every shard were acknowledged.
 The second column is from the independent [promise checker](promise-check-0.6.md), with the same delays added by its proxies.
