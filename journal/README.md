@@ -77,6 +77,7 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [Gateways read the frozen accounts](decisions/freeze-lists.md)
 - [Logins expire by the brokers' time alone](decisions/login-time.md)
 - [Dropping SYNs without a capability](decisions/syn-filter-without-capabilities.md)
+- [Admitting connections at a rate](decisions/admission-by-rate.md)
 
 ## Joins and frames
 
@@ -89,6 +90,8 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [Recovering the offload that the periodic frame cost](decisions/upcoming-ranges.md)
 - [Why real peers sent twice the frames of `bench`](decisions/real-peer-frames.md)
 - [Room for new fields in messages](decisions/message-extensions.md)
+- [Which of the client's overload controllers remain](decisions/client-controllers.md)
+- [Spreading the work that nobody waits for](decisions/spreading-bursts.md)
 
 ## Trackers and swarms
 

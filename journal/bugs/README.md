@@ -312,3 +312,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K318: the Go dialer ignored `HTTPS_PROXY`, refused TLS 1.2, and did not say why it had no gateway](K318-gateway-dial-ignores-proxy-and-tls-12.md)
 - [K319: tokens and headers of real issuers were refused, some without a message](K319-tokens-of-real-issuers.md)
 - [K320: a peer could direct a native viewer's ICE checks at its loopback services](K320-candidate-names-the-own-host.md)
+- [K325: a burst that exceeds the packet budget recovers too slowly](K325-recovery-below-the-budget.md)
