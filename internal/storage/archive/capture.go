@@ -14,6 +14,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/retry"
 	"github.com/novellastream/chunkpay/internal/storage/feed"
+	"github.com/novellastream/chunkpay/internal/storage/history"
 )
 
 // captureRetries outlasts several rounds of a running backup.
@@ -121,7 +122,9 @@ func isTemporaryName(name string) bool { return strings.HasPrefix(name, ".") }
 
 // addTree adds the file with the relative path name, or the files below it. It skips those that vanish.
 func (c *Capture) addTree(name string) error {
-	if isTemporaryName(filepath.Base(name)) {
+	// The backup can apply an erasure between the captures of a history file and of the file that lists that erasure as
+	// applied. The copy would then keep the erased notes for ever. Without the latter file, it applies every erasure again.
+	if base := filepath.Base(name); isTemporaryName(base) || base == history.LastErasureName {
 		return nil
 	}
 	info, err := os.Stat(filepath.Join(c.directory, name))

@@ -174,6 +174,8 @@ func readTree(directory string) map[string]string {
 func (f *fixture) requireExactCopy() {
 	f.t.Helper()
 	actual, expected := readTree(f.download(f.store)), readTree(f.directory)
+	// A copy must not list any erasure as applied.
+	maps.DeleteFunc(expected, func(path, _ string) bool { return filepath.Base(path) == history.LastErasureName })
 	if !maps.Equal(actual, expected) {
 		f.t.Fatalf("the download has %q, expected the same content as %q", slices.Sorted(maps.Keys(actual)), slices.Sorted(maps.Keys(expected)))
 	}

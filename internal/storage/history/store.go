@@ -18,10 +18,10 @@ import (
 	"github.com/novellastream/chunkpay/payword"
 )
 
-// erasedName is the file that holds the last erasure that all files reflect.
+// LastErasureName is the file that holds the last erasure that all files reflect.
 // Without it, every erasure is applied again. Release 0.3.0 wrote the file "erased",
 // which is ignored because a crash could make it wrong.
-const erasedName = "last-erasure"
+const LastErasureName = "last-erasure"
 
 // Store is the directory with the files of one shard's closed segments. Reads may
 // be concurrent with anything, but writes not with each other.
@@ -57,7 +57,7 @@ func (s Store) HasIntactFile(name string) bool {
 func (s Store) Write(segment Segment, records []Record, erasures []Erasure) error {
 	// During a replay, erasures lacks the later ones that the other files already reflect.
 	if _, isListed := s.findPendingErasures(erasures); !isListed {
-		if err := s.replaceFile(filepath.Join(s.Directory, erasedName), nil); err != nil {
+		if err := s.replaceFile(filepath.Join(s.Directory, LastErasureName), nil); err != nil {
 			return err
 		}
 	}
@@ -217,10 +217,10 @@ func (s Store) isObsolete(name string, position ledger.Position) (isObsolete boo
 
 func formatErasure(erasure Erasure) string { return fmt.Sprintln(erasure.EntryCount, erasure.Account) }
 
-// findPendingErasures returns those of erasures that follow the one in the file erasedName.
+// findPendingErasures returns those of erasures that follow the one in the file LastErasureName.
 // isListed is false if that file may hold an erasure that erasures lacks.
 func (s Store) findPendingErasures(erasures []Erasure) (pending []Erasure, isListed bool) {
-	last, err := os.ReadFile(filepath.Join(s.Directory, erasedName))
+	last, err := os.ReadFile(filepath.Join(s.Directory, LastErasureName))
 	for index, erasure := range slices.Backward(erasures) {
 		if formatErasure(erasure) == string(last) {
 			return erasures[index+1:], true
@@ -241,7 +241,7 @@ func (s Store) ApplyErasures(segments []Segment, erasures []Erasure) error {
 			return err
 		}
 	}
-	return s.replaceFile(filepath.Join(s.Directory, erasedName), []byte(formatErasure(erasures[len(erasures)-1])))
+	return s.replaceFile(filepath.Join(s.Directory, LastErasureName), []byte(formatErasure(erasures[len(erasures)-1])))
 }
 
 func (s Store) eraseInFile(segment Segment, erasures []Erasure) error {
