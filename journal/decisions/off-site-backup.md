@@ -47,6 +47,24 @@ the generation, because readers of events assume that the latter has no items.
 Three seeds of `TestSeededRestoresToATimeGiveItsBalances` passed, and a long run failed. A second restore into a discarded history needs history files that the backup had deleted, of which it kept only the notes.
 It now keeps them whole until their retention ends, and 100 seeds pass. `TestSeededMirrorsAlwaysRestore` passed 150 seeds.
 
+## Faults that a review found
+
+A model found four faults by reading the code. Each was confirmed by a failing test, in `secondrestore_test.go` or `capture_test.go` of the package `archive`.
+
+- **A second restore mixed two histories.** A restored snapshot was dated by its next entry, but a tick before the clocks agree keeps the time of the restored state. That shard then selected the new history,
+  and the others the discarded one. Only the first `ConfirmTime` dates it now. Shards confirm at different times, so two histories whose times overlap could still be mixed. The restore therefore refuses shards with different restore IDs.
+- **A repeated erasure removed other accounts' references.** The ledger only counts the erasure of an account that it lacks, and the backup then removes all notes of that shard's discarded segments.
+  The restore now erases only accounts that its state has, and the backup applies the erasures of the history before a gap when it crosses that gap.
+  This includes the files of earlier restores, where a further test found that a discarded, refused erasure was lost if no summary had followed it.
+  An operator's own refused erasure still removes all of those notes. An older copy of the archive, which lacks the erasure's entry, keeps the texts of such an account until their retention ends.
+- **A capture could undo an erasure for ever.** It opened a history file before the erasure and `last-erasure` after it, so the copy skipped that erasure. Checkpoints and exports now omit `last-erasure`.
+  Reading it first would not suffice, because a replay also resets it. The cost, which was not measured, is that the restore of a copy and its first summary look up every erasure in every history file.
+- **A second restore lost names without its warning.** The archive has only the names of its end, which were assumed to include all earlier ones. That holds only within one history. The names are still lost,
+  but the restore now warns whenever the generation has changed or the archive has forked since its state, unless that state has no names. It can therefore warn although nothing is missing.
+
+One run of `FuzzDecodeRecord` failed without leaving an input, and its output was not kept. A run of 20 s and 92,518 inputs passed. The probable cause is a race in the fuzzing coordinator of Go 1.26.8, which can see the end of `-fuzztime`
+before the workers' context does, and then fails with `context deadline exceeded`. A fuzz test with an empty body failed in that way 5 times in 40 s of 60 ms runs, also without an input.
+
 ## The gap after a restore
 
 A restore leaves its state in the archive, unlisted, because it may be abandoned. The backup starts a timeline with it once the brokers serve the entry after it.

@@ -23,8 +23,8 @@ type discardedSegment struct {
 	IsWhole bool `json:"is_whole,omitempty"`
 }
 
-// keepDiscardedNotes follows a gap from the state before, whose history had the segments earlier.
-func (i *indexer) keepDiscardedNotes(earlier []catalogSegment, timeline uint64, before ledger.Position) (err error) {
+// keepDiscardedNotes follows a gap from the state before, whose history had the segments earlier and erasures.
+func (i *indexer) keepDiscardedNotes(earlier []catalogSegment, erasures []history.Erasure, timeline uint64, before ledger.Position) (err error) {
 	after := i.state.Position()
 	if after.Generation == before.Generation && after.EntryCount > before.EntryCount && !i.timeline.followsRollback {
 		return nil
@@ -39,6 +39,8 @@ func (i *indexer) keepDiscardedNotes(earlier []catalogSegment, timeline uint64, 
 		if readErr != nil {
 			continue
 		}
+		// The file may not reflect the last erasures of its own history, which the history after the gap can lack.
+		history.EraseNotes(records, erasures)
 		// Only a later generation counts the refused erasures.
 		i.removeErasedNotes(records, after.Generation <= before.Generation)
 		err = errors.Join(err, i.archive.notes.discardedNotes.Write(segment.Segment, records, nil))

@@ -216,10 +216,13 @@ func (s *shardArchive) newIndexer() *indexer {
 			i.recorder.CloseSegment()
 			i.mergeSegments()
 			earlier, timeline := slices.Clone(i.segments), i.cursor.Timeline
+			// The state after the gap can lack the erasures of this one, so applyErasures would miss them.
+			erasures := slices.Clone(i.recorder.GetCatalog().Erasures)
+			i.err = errors.Join(i.err, i.eraseDiscardedNotes())
 			i.onGap = func(before, after *ledger.Snapshot) {
 				i.addTimeStep(countEntriesBeforeGap(before, closed, i.recorder.GetCatalog()))
 				i.raiseMaxMillis(after.Time().UnixMilli())
-				i.err = errors.Join(i.err, i.keepDiscardedNotes(earlier, timeline, before.Position()))
+				i.err = errors.Join(i.err, i.keepDiscardedNotes(earlier, erasures, timeline, before.Position()))
 			}
 		}
 	}

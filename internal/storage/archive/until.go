@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -32,7 +33,7 @@ type Discarded struct {
 	// GapCount counts the spans whose entries the archive lacks. Only their admin writes are listed.
 	GapCount int `json:"gap_count"`
 	feed.Omissions
-	// KeptErasureCount is the number of accounts that were erased later, and that the restore erases again.
+	// KeptErasureCount is the number of accounts that were erased later. The restore erases those again that its state has.
 	KeptErasureCount int `json:"kept_erasure_count"`
 
 	// erasedAccounts has those accounts, by shard.
@@ -66,14 +67,37 @@ func (r *replayer) hasStartedBy(limit time.Time) bool {
 	if !r.state.AwaitsConfirmedTime() {
 		return !r.getTime().After(limit)
 	}
-	// A restored state has the time of the last entry before the restore, so the next entry dates it.
-	records, _ := r.timeline.log.Read(r.state.Position()) // A failure leaves no record to parse.
-	next, _, err := feed.ParseRecord(records)
-	if err != nil {
-		return false
+	// A restored state has the time of the last entry before the restore, and its next entries can keep that time
+	// until the brokers' clocks agree. So only the first op.ConfirmTime dates it.
+	confirmedTime, found := r.findConfirmedTime()
+	return found && !confirmedTime.After(limit)
+}
+
+// findConfirmedTime returns the time of the first readable entry with an op.ConfirmTime after the state of r.
+func (r *replayer) findConfirmedTime() (confirmedTime time.Time, found bool) {
+	var records []byte
+	for position := r.state.Position(); ; {
+		if len(records) == 0 {
+			records, _ = r.timeline.log.Read(position) // A failure leaves no record to parse.
+		}
+		record, rest, err := feed.ParseRecord(records)
+		if err != nil {
+			return time.Time{}, false
+		}
+		entryTime, operations, err := ledger.ListOperations(record.Entry)
+		if err != nil {
+			return time.Time{}, false
+		}
+		if slices.ContainsFunc(operations, isTimeConfirmation) {
+			return entryTime, true
+		}
+		position, records = record.Position, rest
 	}
-	hasStarted, err := isEntryUpTo(next.Entry, limit)
-	return hasStarted && err == nil
+}
+
+func isTimeConfirmation(operation ledger.ListedOperation) bool {
+	_, isConfirmation := operation.Operation.(*op.ConfirmTime)
+	return isConfirmation
 }
 
 func (r *replayer) getTime() time.Time { return findEarliestTime([]*ledger.Shard{r.state}) }
@@ -113,6 +137,20 @@ func checkReachedTime(replayers []*replayer) error {
 	if last := byTime[len(byTime)-1]; !hasLaterEntries && last.getTime().UnixMilli() < last.until.UnixMilli() {
 		return fmt.Errorf("%w: it ends at %s. Omit --until to restore all of it", ErrTimeNotArchived, formatTime(last.getTime()))
 	}
+	return checkSameHistory(replayers)
+}
+
+// checkSameHistory returns an error unless the states of the replayers descend from the same restore. The shards confirm
+// their times independently, so each can select another history where the times before and after a restore overlap.
+func checkSameHistory(replayers []*replayer) error {
+	first := replayers[0]
+	for _, r := range replayers[1:] {
+		if r.state.FindRestoreID(math.MaxUint16) != first.state.FindRestoreID(math.MaxUint16) {
+			return fmt.Errorf("%w: shards %d and %d are then in different histories, of generations %d and %d, because the cluster "+
+				"was resuming after a restore. Choose an earlier or a later time", ErrTimeNotArchived,
+				first.archive.id, r.archive.id, first.state.Position().Generation, r.state.Position().Generation)
+		}
+	}
 	return nil
 }
 
@@ -134,8 +172,7 @@ func (w *Writer) prepareDiscard(ctx context.Context, replayers []*replayer, opti
 		if err != nil {
 			restored.Damage = append(restored.Damage, err.Error())
 		}
-		// The names are those of the archive's end, which include the earlier ones.
-		restored.HasOutdatedNames = restored.HasOutdatedNames || scan.hasOutdatedNames && r.hasOutdatedNames()
+		restored.HasOutdatedNames = restored.HasOutdatedNames || r.mayLackNames(scan)
 		discarded.addShard(r.archive.id, scan)
 		return nil
 	})
@@ -149,6 +186,17 @@ func (w *Writer) prepareDiscard(ctx context.Context, replayers []*replayer, opti
 		return nil
 	}
 	return options.ConfirmDiscard(discarded)
+}
+
+// mayLackNames reports whether the state of r, which scan follows, may have a name that the archive lacks.
+func (r *replayer) mayLackNames(scan *laterEntries) bool {
+	if r.state.Status().NameRevision == 0 || !r.hasOutdatedNames() {
+		return false
+	}
+	// The archive has only the names of its end. They include those of an earlier state, unless
+	// a restore, an override or a rollback has discarded that state since.
+	return !scan.hasCurrentNames || scan.generation != r.state.Position().Generation ||
+		r.archive.entries.findFork(r.cursor.Timeline) != 0
 }
 
 func (d *Discarded) addShard(id uint16, scan *laterEntries) {
@@ -175,10 +223,12 @@ type laterEntries struct {
 	entryCount int64
 	gapCount   int
 	// isInGap is true from a gap until the next entry.
-	isInGap          bool
-	erasedAccounts   map[payword.AccountID]bool
-	end              time.Time
-	hasOutdatedNames bool
+	isInGap        bool
+	erasedAccounts map[payword.AccountID]bool
+	end            time.Time
+	// generation is that of the last state, and hasCurrentNames is true if the archive has the names of that state.
+	generation      uint16
+	hasCurrentNames bool
 }
 
 // scanLaterEntries replays the shard of kept from its state to the end. Its result is valid also after damage.
@@ -199,7 +249,8 @@ func (w *Writer) scanLaterEntries(ctx context.Context, kept *replayer) (_ *later
 			scan.erasedAccounts[erasure.Account] = true
 		}
 	}
-	scan.hasOutdatedNames = scan.reader.hasOutdatedNames()
+	scan.generation = scan.reader.state.Position().Generation
+	scan.hasCurrentNames = !scan.reader.hasOutdatedNames()
 	return scan, err
 }
 
@@ -238,14 +289,17 @@ func (r *Restored) repeatErasures() (err error) {
 		return nil
 	}
 	for id, accounts := range r.Discarded.erasedAccounts {
-		if len(accounts) == 0 {
-			continue
-		}
 		shard, batch := r.Shards[id], ledger.NewBatch(uint16(len(r.Shards)))
 		for _, account := range accounts {
-			batch.Append(&op.Erase{Account: account})
+			// A refused erasure would remove the notes of every account from the discarded segments.
+			// The backup removes those of an account that the state lacks, in keepDiscardedNotes.
+			if _, exists := shard.Ledger.FindAccountIndex(account); exists {
+				batch.Append(&op.Erase{Account: account})
+			}
 		}
-		// The erasure of an account that the state lacks is refused, and still removes the texts of its discarded writes.
+		if batch.Len() == 0 {
+			continue
+		}
 		err = errors.Join(err, shard.Apply(batch.Finish(shard.Ledger.ClampTime(time.Time{}), ledger.DefaultTariff()), nil))
 	}
 	return err
