@@ -12,10 +12,11 @@ import (
 
 // Settings are the viewer's choices. The app stores them.
 type Settings struct {
-	// Upload serves other viewers for credit. Set it only once the viewer has agreed.
+	// Upload serves other viewers for credit. Set it only once the viewer has agreed. Once another title is
+	// opened, the viewers that were being served keep the earlier one for up to 10 minutes, and no other gets it.
 	Upload bool
-	// Seed fetches and serves titles that lack uploaders, and ServeEarlierTitles keeps serving
-	// a title once another is opened. Each needs Upload, and the viewer's separate consent.
+	// Seed fetches and serves titles that lack uploaders, and ServeEarlierTitles offers a title to new
+	// viewers once another is opened. Each needs Upload, and the viewer's separate consent.
 	Seed               bool
 	ServeEarlierTitles bool
 	// UploadBitsPerSecond caps the upload rate, which otherwise follows the link.

@@ -22,6 +22,10 @@ const (
 	maxOfferAgeSeconds = 30
 )
 
+// errTitleNotServed is the only reason that a viewer without a valid ticket is given. A reason that depended on the
+// offer would let it test guesses of the title that the Peer plays.
+var errTitleNotServed = errors.New("the peer accepts no offer for this manifest and ticket")
+
 // responder returns an answer or a decline along the path of its offer. It requires the mutex.
 type responder func(isAccepted bool, payload []byte) error
 
@@ -31,14 +35,19 @@ func (respond responder) decline(reason error) {
 	_ = respond(false, []byte(text[:min(len(text), maxDeclineLength)]))
 }
 
+// newGatewayResponder returns the responder for an offer that sender has sent through the gateway.
+func newGatewayResponder(gateway *client.Client, sender client.PeerID) responder {
+	return func(isAccepted bool, payload []byte) error {
+		if isAccepted {
+			return gateway.SendSignal(sender, client.SignalAnswer, payload)
+		}
+		return gateway.SendSignal(sender, client.SignalDecline, payload)
+	}
+}
+
 func (p *Peer) handleGatewayOfferLocked(signal client.Signal, now time.Time) {
 	p.uploader.endLostOffersLocked(signal.Account)
-	respond := responder(func(isAccepted bool, payload []byte) error {
-		if isAccepted {
-			return p.client.SendSignal(signal.Peer, client.SignalAnswer, payload)
-		}
-		return p.client.SendSignal(signal.Peer, client.SignalDecline, payload)
-	})
+	respond := newGatewayResponder(p.client, signal.Peer)
 	var offer peerwire.Offer
 	err := codec.Decode(slices.Clone(signal.Payload), &offer)
 	if err == nil {
@@ -94,9 +103,16 @@ func (f replayFilter) admitOffer(id peerwire.Nonce, sentAt, serviceTime int64) b
 
 // acceptOfferLocked starts a sink for an offer from account, or returns the reason to decline it.
 func (p *Peer) acceptOfferLocked(offer *peerwire.Offer, account payword.AccountID, respond responder, now time.Time) error {
+	// The ticket authenticates account, so it is checked before the offer may end any pair.
+	if err := p.credentials.verifyTicketLocked(&offer.Ticket, account, now); err != nil {
+		p.logger.Debug("offer has an invalid ticket", "account", account, "cause", err)
+		return errTitleNotServed
+	}
 	transport := p.findTransport(offer.Transport)
 	switch {
-	case offer.TitleID != p.title.ID() || !p.hasTrackLocked(offer.Track):
+	case p.handedOver || offer.TitleID != p.title.ID():
+		return errTitleNotServed
+	case !p.hasTrackLocked(offer.Track):
 		return fmt.Errorf("the peer neither plays nor holds track %d of this manifest", offer.Track)
 	case transport == nil:
 		return fmt.Errorf("transport %d is not supported", offer.Transport)
@@ -110,9 +126,9 @@ func (p *Peer) acceptOfferLocked(offer *peerwire.Offer, account payword.AccountI
 }
 
 // checkOfferLocked returns the reason why account may not have the pair that offer asks for, if any.
+// The caller has verified the offer's ticket.
 func (p *Peer) checkOfferLocked(offer *peerwire.Offer, account payword.AccountID, now time.Time) error {
-	// The ticket authenticates account, so it is checked before the offer may end any pair.
-	if err := p.credentials.checkTicketLocked(&offer.Ticket, account, offer.Track, now); err != nil {
+	if err := p.credentials.checkPremium(&offer.Ticket, offer.Track); err != nil {
 		return err
 	}
 	// One pair that is ending is allowed, as after a seek. More would hold the slots of other accounts.

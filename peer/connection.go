@@ -122,6 +122,7 @@ func (c *Connection) handleTicketLocked(ticket *client.Ticket) {
 	if c.ticket = ticket; c.peer != nil && ticket.Ticket.Title == c.peer.credentials.swarmDigest {
 		c.peer.handleTicket(ticket)
 	}
+	c.applyPolicyLocked(ticket.Ticket.Locality.Policy)
 	c.prepareTitleLocked()
 }
 

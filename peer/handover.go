@@ -7,16 +7,14 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
-	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/viewer/pairing"
-	"github.com/novellastream/chunkpay/internal/viewer/peerwire"
-	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
 // A viewer's downloaders play behind it, so they still need the end of a title when it starts the next.
 // Its earlier Peer therefore keeps serving them, until each has moved on and taken its pair along.
+// It accepts no new downloader, since offering an earlier title needs the separate consent that package seed takes.
 
 // earlierPeer is a Peer from its HandOver until it has closed.
 type earlierPeer struct {
@@ -58,9 +56,10 @@ func (c *Connection) prepareTitleLocked() {
 // HandOver replaces Close when another title follows on Config.Connection. It fails all reads and frees the
 // Connection at once. The next Peer takes over the pairs and their chains, wherever both ends play its title.
 //
-// Until its downloaders have moved on too, and for at most 10 minutes, the Peer keeps uploading, within the
-// settings and the cache size of the next Peer. It then closes itself, and the returned channel: its Store must
-// stay usable until then. It does so at once when the next Peer closes or is suspended, or if none starts within 30 s.
+// The Peer accepts no further downloader. It keeps uploading to those that it has, within the settings and the
+// cache size of the next Peer, until they have moved on too or its ticket expires, which is within 10 minutes.
+// It then closes itself, and the returned channel: its Store must stay usable until then. It does so at once when
+// the next Peer closes or is suspended, when the network's policy changes, or if no Peer starts within 30 s.
 func (p *Peer) HandOver() (closed <-chan struct{}) {
 	ctx, stop := context.WithCancel(p.ctx)
 	stopped := make(chan struct{})
@@ -103,6 +102,7 @@ func (c *Connection) beginHandOver(earlier *earlierPeer) bool {
 	}
 	p.announcer.sendReportLocked()
 	p.handedOver, p.announcer.isLeaving = true, true
+	p.broadcastStatusLocked(now)
 	p.failReadsLocked()
 	pairs := p.downloader.keepSourcesLocked(&c.kept, now)
 	if p.window.started {
@@ -152,9 +152,9 @@ func (c *Connection) checkNextTitle() {
 	c.stopEarlierPeersLocked()
 }
 
-// serve returns once no downloader is likely to need the Peer, or ctx has ended.
+// serve returns once the Peer has no downloader or may no longer upload, or ctx has ended.
 func (e *earlierPeer) serve(ctx context.Context) {
-	for startedAt := time.Now(); e.isNeeded(time.Since(startedAt)) && sleep.For(ctx, 2*tickInterval) == nil; {
+	for e.isNeeded(time.Now()) && sleep.For(ctx, 2*tickInterval) == nil {
 		e.connection.limitEarlierPeers()
 		e.mutex.Lock()
 		evicted := e.cache.evictLocked()
@@ -163,11 +163,11 @@ func (e *earlierPeer) serve(ctx context.Context) {
 	}
 }
 
-func (e *earlierPeer) isNeeded(elapsed time.Duration) bool {
+func (e *earlierPeer) isNeeded(now time.Time) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	hasSinks := len(e.uploader.sinks)+len(e.uploader.standbySinks) > 0
-	return e.uploader.getMaxSinksLocked() > 0 && e.cache.size > 0 && pairing.ServesEarlierTitle(elapsed, hasSinks)
+	return e.uploader.getMaxSinksLocked() > 0 && e.cache.size > 0 && pairing.ServesEarlierTitle(e.credentials.ticket, hasSinks, now)
 }
 
 func (c *Connection) limitEarlierPeers() {
@@ -189,6 +189,18 @@ func (c *Connection) limitEarlierPeersLocked() {
 		earlier.settings, earlier.cache.reservedSize = settings, usedSize
 		earlier.uploader.maintainSinksLocked(time.Now())
 		earlier.mutex.Unlock()
+	}
+}
+
+// applyPolicyLocked stops the earlier Peers whose tickets have another policy, since those are not renewed.
+func (c *Connection) applyPolicyLocked(policy protocol.NetworkPolicy) {
+	for _, earlier := range c.earlierPeers {
+		earlier.mutex.Lock()
+		isOutdated := earlier.credentials.getLocality().Policy != policy
+		earlier.mutex.Unlock()
+		if isOutdated {
+			earlier.stop()
+		}
 	}
 }
 
@@ -248,19 +260,12 @@ func (c *Connection) getPeer() *Peer {
 	return c.peer
 }
 
-// handleSignalLocked passes an offer to the Peer of its manifest, and any other signal to the current Peer.
+// handleSignalLocked passes a signal to the current Peer. Between two titles it declines an offer, since the
+// tracker may still name the viewer.
 func (c *Connection) handleSignalLocked(signal client.Signal) {
-	receiver := c.peer
-	var offer peerwire.Offer
-	if len(c.earlierPeers) > 0 && signal.Kind == client.SignalOffer && codec.Decode(signal.Payload, &offer) == nil {
-		if earlier := c.earlierPeers[len(c.earlierPeers)-1].Peer; !receiver.hasManifest(offer.TitleID) {
-			receiver = earlier
-		}
-	}
-	if receiver != nil {
-		receiver.handleSignal(signal)
+	if c.peer != nil {
+		c.peer.handleSignal(signal)
+	} else if signal.Kind == client.SignalOffer {
+		newGatewayResponder(c.client, signal.Peer).decline(errTitleNotServed)
 	}
 }
-
-// hasManifest accepts a nil Peer.
-func (p *Peer) hasManifest(id manifest.Hash) bool { return p != nil && p.title.ID() == id }

@@ -271,15 +271,6 @@ func TestViewerLeavesItsEarlierSwarmIfItJoinsNoOther(t *testing.T) {
 	}
 }
 
-func TestEarlierPeerAcceptsAnOfferUntilTheTrackerKnowsTheNewTitle(t *testing.T) {
-	runSwarm(t, func(_ *testing.T, s *swarm) {
-		e := s.startSeries(true, Config{}, Config{})
-		e.uploader.config.Settings.SpendingLimit = 1 // Its search would carry the announcement.
-		e.uploader.changeTitle(e.second, 0)
-		s.startApp("joiner", e.first, 0, Config{}).waitForPlayedPeerChunks(lowTrack)
-	})
-}
-
 func TestTicketOfTheCurrentTitleSurvivesTheNextPreparation(t *testing.T) {
 	runSwarm(t, func(t *testing.T, s *swarm) {
 		e := s.startSeries(true, Config{}, Config{})

@@ -163,6 +163,9 @@ func (k *keptSink) startSink(take func() bool) (isAnswered bool, refusal error) 
 	if k.offer.TitleID != p.title.ID() || int(k.offer.Track) >= len(p.title.Tracks()) {
 		return true, fmt.Errorf("the peer's manifest differs, or has no track %d", k.offer.Track)
 	}
+	if err := p.credentials.verifyTicketLocked(&k.offer.Ticket, k.account, now); err != nil {
+		return true, err
+	}
 	// A pair for which no slot is free is still worth keeping as a standby pair.
 	needsSlot := !k.offer.Standby
 	k.offer.Standby = true

@@ -81,6 +81,9 @@ func (r *pair) sendStatusLocked(now time.Time) {
 		HeldBehind: announced.HeldBehind, HeldAhead: announced.HeldAhead, SpareKbps: announced.SpareKbps, Transports: announced.Transports,
 		Reachability: announced.Reachability, ReclaimableKbps: announced.ReclaimableKbps,
 	}
+	if p.handedOver {
+		status.Transports = 0 // It accepts no offer, so its neighbours must not introduce it.
+	}
 	if announcedAt := p.announcer.announcedAt; !announcedAt.IsZero() {
 		status = status.Extrapolate(now.Sub(announcedAt))
 	}
@@ -123,7 +126,7 @@ type introduction struct {
 func (s *sink) buildIntroductionLocked(r *pair, need peerwire.FindNeighbours, now time.Time) (built introduction, canServe bool) {
 	status := r.status.Extrapolate(now.Sub(r.statusAt))
 	if r.tradedCount == 0 || r.account == s.account || !r.hasValidTicketLocked(now) || status.Track != need.Track ||
-		!status.HoldsNext(need) || checkPolicies(&r.ticket.Locality, &s.ticket.Locality) != nil {
+		status.Transports == 0 || !status.HoldsNext(need) || checkPolicies(&r.ticket.Locality, &s.ticket.Locality) != nil {
 		return built, false
 	}
 	status.Ticket, status.Peer, status.SpareKbps = *r.ticket, 0, r.limitClaim(status.SpareKbps)

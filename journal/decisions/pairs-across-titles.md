@@ -66,8 +66,30 @@ Neither moved the share by more than 3 points.
 - On `internet.json` it is 4, 6 and 7 points below its earlier value from 30 to 40 s, and within 5 points from 40 to 50 s.
 - Offload on `autoplay.json` is 0.4 to 1.6 points below the baseline, although the peer share is equal. The cause was not traced. Chunks that seeders had read ahead when the run ended may explain it.
 
+## Four faults that a review found
+
+A reviewer (a model) found them by reading, and a test showed each before its fix. The results above precede these fixes.
+
+| Fault | Fix |
+| --- | --- |
+| The reason of a decline differed between a wrong and a right guess of the next manifest, and then named its digest. A viewer with only the earlier ticket could bypass SPEKE that way | The ticket is verified first, and one text answers every invalid ticket and every other manifest. The signature precedes the comparison of titles, and offers are no longer routed by manifest, since the time and the choice of `Peer` also depended on the guess |
+| The earlier `Peer` accepted new downloaders, which needs the consent to serve earlier titles | It declines every offer, names no transport in its `Status`, and closes with its last downloader. It needs no setting, since with that consent a `Seeder` takes the title and there is no hand-over |
+| The earlier `Peer` kept the network policy of its last ticket, for up to about 18 minutes after a change | It stops when that ticket expires, or when a new one has another policy. Its time is thus 2 to 10 minutes instead of 10. Renewing both tickets would keep the 10, at the cost of a request for each viewer |
+| A page dropped `updateSettings` until `handOver` had resolved, and missed a metered link until the next title was attached | The settings are applied once it has resolved, and a listener remains until the session has closed. That listener applies the settings of the title that last set them, so it cannot undo the next title's off switch |
+
+The cost of the declines was measured with 80 viewers, about half of them uploaders, in virtual time with the real tracker. The figures cover 70 s from the first switch, for three seeds.
+
+| Viewers that switch | Frames before | Frames after | Peer share before | Peer share after |
+| --- | --- | --- | --- | --- |
+| All, within 10 s | 178, 145, 172 | 148, 161, 158 | 82.6, 85.0, 85.1% | 84.9, 84.2, 85.1% |
+| All, within 60 s | 196, 155, 211 | 239, 172, 225 | 84.0, 85.1, 84.5% | 81.1, 84.5, 82.8% |
+| Half, within 10 s | 320, 271, 272 | 359, 286, 327 | 88.9, 88.8, 88.8% | 88.0, 88.7, 88.0% |
+
+A short autoplay is unchanged. Where viewers stay behind, there are about 13% more frames, and the peer share is 0.6 to 1.7 points lower. No ticket expired in these runs.
+
 ## What remains
 
-- `bench` stops offering to a viewer in its earlier title as soon as it has switched, as it does after an exit. The shipped peer learns of that later, and the earlier `Peer` accepts such offers.
+- `bench` stops offering to a viewer in its earlier title as soon as it has switched, as it does after an exit. The shipped peer learns of that later, and its offers are declined, so `bench` understates them.
+- The tracker names a viewer in its earlier title until its next frame, for up to 55 s. Each offer to it costs a decline and a chain.
 - A seek, `Linger` and `StopPlayback` still end a viewer's pairs, and so does a `Seeder` that takes the earlier title. Skipping an introduction is a seek.
 - A pair's further connections for lossy paths end at the change, and are proposed again.

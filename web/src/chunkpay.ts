@@ -280,8 +280,8 @@ export class Chunkpay {
 
   /**
    * Closes this title for one that starts within 30 s, and takes over its pairs. Call it before the player is destroyed.
-   * The cache serves other viewers until they have moved on too, within the settings of the next title, and the final
-   * `statistics` follow then. It never rejects.
+   * The cache serves its existing downloaders until they have moved on too, within the settings of the next title, and
+   * the final `statistics` follow then. It never rejects.
    */
   handOver(): Promise<void> {
     this.#succession?.requestHandOver();

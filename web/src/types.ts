@@ -71,7 +71,10 @@ export interface SwarmOptions {
 
 /** The viewer's choices, which may change during playback. */
 export interface Settings {
-  /** Serves other viewers for credit. Default false. It has no effect on a metered link. */
+  /**
+   * Serves other viewers for credit. Default false. It has no effect on a metered link.
+   * After a change of title, the viewers that were being served keep the earlier one for up to 10 minutes.
+   */
   upload: boolean;
   /** The cap, below which the rate follows what the link has to spare. Default 100,000,000. */
   uploadBitsPerSecond: number;
@@ -79,7 +82,7 @@ export interface Settings {
   monthlyUploadBytes: number;
   /** For a `Seeder`: fetches and serves titles that lack uploaders. Default false. */
   seed: boolean;
-  /** For a `Seeder`: keeps serving a title after its player has closed. Default false. */
+  /** For a `Seeder`: offers a title to new viewers after its player has closed. Default false. */
   serveEarlierTitles: boolean;
   /** Marks the link as metered although the browser does not report it. Default false. */
   metered: boolean;

@@ -80,17 +80,23 @@ describe("a change of title", { skip: findSkipReason("chrome"), concurrency: 3 }
     });
   }
 
-  test("the off switch ends the earlier title's uploads before the next title has started", async (t) => {
-    const { uploader, downloader } = await startSeries(t, "switch", "hls");
-    await uploader.page.evaluate(async () => {
-      await window.chunkpay.handOver();
-      window.chunkpay.updateSettings({ upload: false });
+  for (const [name, isAwaited] of [
+    ["during", false],
+    ["after", true],
+  ]) {
+    test(`the off switch ${name} the hand-over ends the earlier title's uploads`, async (t) => {
+      const { uploader, downloader } = await startSeries(t, `switch-${name}`, "hls");
+      await uploader.page.evaluate(async (isAwaited) => {
+        const handingOver = window.chunkpay.handOver();
+        if (isAwaited) await handingOver;
+        window.chunkpay.updateSettings({ upload: false });
+      }, isAwaited);
+      // The hand-over itself would last for 30 s.
+      await downloader.waitUntil(
+        "it has no uploader",
+        ({ statistics }) => statistics.uploaderCount + statistics.standbyCount === 0,
+        20_000,
+      );
     });
-    // The hand-over itself would last for 30 s.
-    await downloader.waitUntil(
-      "it has no uploader",
-      ({ statistics }) => statistics.uploaderCount + statistics.standbyCount === 0,
-      20_000,
-    );
-  });
+  }
 });

@@ -7,6 +7,7 @@ export async function importSource(name) {
     entryPoints: [join(import.meta.dirname, "../src", name)],
     bundle: true,
     format: "esm",
+    external: ["go-wasm-runtime"],
     define: { isSecureContext: "true", "navigator.onLine": "true" },
     write: false,
   });

@@ -101,7 +101,7 @@ func (v *viewer) Connect(plan *pairing.Pair) {
 func (p *pair) relayOffer(relay *pair, uploader *viewer) {
 	loop, roundTrip := p.downloader.loop, p.downloader.driver.options.ViewerRoundTrip
 	loop.runAfter(2*roundTrip, func(now time.Time) {
-		if p.isClosed || relay.isClosed || !uploader.servesSwarm(p.downloader.swarm) || !relay.uploader.isNeighbourOf(uploader) {
+		if p.isClosed || relay.isClosed || uploader.swarm != p.downloader.swarm || !relay.uploader.isNeighbourOf(uploader) {
 			p.closeUnconnected(now)
 			return
 		}
@@ -128,7 +128,7 @@ func (v *viewer) handleSignal(signal client.Signal, offerID uint64, now time.Tim
 	p := v.loop.offers[offerID]
 	switch signal.Kind { //nolint:exhaustive // The other kinds all refuse an offer.
 	case client.SignalOffer:
-		if p != nil && !v.servesSwarm(p.downloader.swarm) {
+		if p != nil && v.swarm != p.downloader.swarm {
 			_ = v.client.SendSignal(signal.Peer, client.SignalDecline, nil) // Without it, the offer times out.
 			return
 		}

@@ -46,18 +46,13 @@ func (v *viewer) changeTitle(title int32, now time.Time) {
 
 	v.title, v.swarmName = title, v.driver.FormatSwarm(title)
 	v.earlierSwarm, v.swarm = v.swarm, v.loop.getSwarm(v.swarmName)
-	v.switchedAt, v.servesEarlierTitle = now, true
+	v.earlierTicket, v.servesEarlierTitle = v.ticket, true
 	v.position, v.positionAt, v.initialHeldCount = 0, now, 0
 	v.planner, v.ticket = pairing.NewPlanner(v, v.client), nil
 	v.addToUploaders()
 	v.announce(now)
 	v.planner.Adopt(handover, v.getDemand().SlotCount, now)
 	v.updatePairs(now)
-}
-
-// servesSwarm reports whether the viewer accepts offers from the viewers of other.
-func (v *viewer) servesSwarm(other *swarm) bool {
-	return v.swarm == other || v.servesEarlierTitle && v.earlierSwarm == other
 }
 
 // isInEarlierTitle reports whether the downloader of upload plays the title that the viewer has left.
@@ -71,7 +66,7 @@ func (v *viewer) limitEarlierTitle(now time.Time) {
 		return
 	}
 	hasDownloaders := slices.ContainsFunc(v.uploads, v.isInEarlierTitle)
-	if !pairing.ServesEarlierTitle(now.Sub(v.switchedAt), hasDownloaders) {
+	if !pairing.ServesEarlierTitle(v.earlierTicket, hasDownloaders, now) {
 		v.stopServingEarlierTitle(now)
 	}
 }

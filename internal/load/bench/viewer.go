@@ -53,9 +53,10 @@ type viewer struct {
 	swarmName string
 	// earlierSwarm is that of the viewer's previous title, or nil.
 	earlierSwarm *swarm
-	// servesEarlierTitle is set from switchedAt until the viewer stops uploading to earlierSwarm.
+	// servesEarlierTitle is set from a change of title until the viewer stops uploading to earlierSwarm.
 	servesEarlierTitle bool
-	switchedAt         time.Time
+	// earlierTicket is the last ticket for earlierSwarm, or nil.
+	earlierTicket *client.Ticket
 	// account is zero, and ticket nil, until the gateway has named them.
 	account   payword.AccountID
 	ticket    *client.Ticket

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/load/harness"
 	"github.com/novellastream/chunkpay/internal/load/workload"
@@ -33,20 +34,23 @@ func TestViewerServesItsEarlierTitleWithinThePeersLimits(t *testing.T) {
 		elapsed                   time.Duration
 		hasDownloader, isExpected bool
 	}{
-		{"the tracker may still name it", time.Second, false, true},
+		{"it has no downloader at the change", time.Second, false, false},
 		{"no downloader remains", protocol.MaxTicketLifetime / 2, false, false},
 		{"a downloader remains", protocol.MaxTicketLifetime / 2, true, true},
 		{"its ticket has expired", protocol.MaxTicketLifetime, true, false},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
-			earlier, switchedAt := newSwarm("earlier"), time.Now()
-			v := &viewer{swarm: newSwarm("next"), earlierSwarm: earlier, servesEarlierTitle: true, switchedAt: switchedAt}
+			// A Ticket that no client has received measures its age from the zero time.
+			var issuedAt time.Time
+			earlier, ticket := newSwarm("earlier"), new(client.Ticket)
+			ticket.Ticket.ExpiresAt = int64(protocol.MaxTicketLifetime.Seconds())
+			v := &viewer{swarm: newSwarm("next"), earlierSwarm: earlier, servesEarlierTitle: true, earlierTicket: ticket}
 			if testCase.hasDownloader {
 				// A closed pair needs no planner or client.
 				v.uploads = []*pair{{downloader: &viewer{swarm: earlier}, isClosed: true}}
 			}
-			v.limitEarlierTitle(switchedAt.Add(testCase.elapsed))
-			testutil.RequireEqual(t, "servesSwarm", v.servesSwarm(earlier), testCase.isExpected)
+			v.limitEarlierTitle(issuedAt.Add(testCase.elapsed))
+			testutil.RequireEqual(t, "servesEarlierTitle", v.servesEarlierTitle, testCase.isExpected)
 		})
 	}
 }

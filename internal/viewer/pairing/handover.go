@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
-	"github.com/novellastream/chunkpay/protocol"
 )
 
 // When an episode ends, its viewers start the next one, and their uploaders are ahead of them in that one too.
@@ -23,16 +22,13 @@ const (
 	// The origin serves the first 15 s of a title, and a whole audience may start it together. So a viewer that needs
 	// the tracker after all asks it at a uniform time within maxSearchDelay.
 	maxSearchDelay = 15 * time.Second
-	// minServingTime covers the time for which the tracker may still name a viewer in its earlier title.
-	minServingTime = client.ExchangeInterval + ConnectTimeout
-	// maxServingTime bounds the uploads that follow the last renewal of the viewer's ticket for that title.
-	maxServingTime = protocol.MaxTicketLifetime
 )
 
-// ServesEarlierTitle reports whether a viewer still uploads the title that it left elapsed ago, given whether it
-// has downloaders in that title. The viewer's next change of title ends those uploads in any case.
-func ServesEarlierTitle(elapsed time.Duration, hasDownloaders bool) bool {
-	return elapsed < maxServingTime && (hasDownloaders || elapsed < minServingTime)
+// ServesEarlierTitle reports whether a viewer still uploads to its existing downloaders in the title that it has left.
+// ticket is its last one for that title, or nil. That is not renewed, so its expiry bounds the use of its network policy.
+// The viewer's next change of title ends those uploads in any case.
+func ServesEarlierTitle(ticket *client.Ticket, hasDownloaders bool, now time.Time) bool {
+	return hasDownloaders && ticket != nil && ticket.ServiceTime(now).Unix() < ticket.Ticket.ExpiresAt
 }
 
 // Handover is what the Planner of one title leaves to that of the next.
