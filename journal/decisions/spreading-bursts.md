@@ -65,9 +65,30 @@ The order of this scenario's two events favours it, since most viewers have move
 The first design spread each refused request, but left each its own back-off. A viewer has dozens of pending requests in an outage, one for each cancelled chain. In 7 minutes without a broker, viewers sent 0.13 frames a second,
 which filled a budget of 0.75, and payments were normal only 105 to 120 s after the brokers' return. Now all refused requests share one time, except that a blocked call keeps its own, so that nothing delays a purchase.
 
-That did not end the problem. With it, at commit 6f563007, viewers still sent up to 0.08 retry frames a second, where the rule allows about 0.03, and the budget was full again. The cause of the rest was not traced.
+That did not end the problem. With it, at commit 6f563007, viewers still sent up to 0.08 retry frames a second, where the rule allows about 0.03, and the budget was full again.
 After the brokers' return, the viewers' new pairs filled the budget too. Payments reached 96% after 100 to 110 s, and first commitments were normal after 110 s, so **the goal of 90 s is missed** at this budget.
 The run had no violation and no refused redemption, and left 19 redemptions in wallets. It was not run without a budget.
+
+### The rest came from joiners and leavers
+
+The rate of 0.03 holds only for a series of refusals that is minutes old. An awaited series starts at 100 ms, and reaches its limit after 220 s. Each joiner starts one, and so did each call of `Close`.
+`TestFramesInABrokerOutageAreBounded` in `test/payments` runs real clients and pairing planners against the real hub in virtual time, without a packet budget. The ranges are of the mean of 8 viewers, in 10 runs.
+
+| Frames in an outage of 7 minutes | Before | After |
+| --- | --- | --- |
+| A viewer that stays | 11.9 to 13.6 | 12.4 to 13.1 |
+| A viewer that closes after 3 minutes, from that call | 23.1 to 25.4 | **7.9 to 8.9** |
+| A viewer that joins as the outage starts | 35.1 to 37.4 | 35.2 to 37.0 |
+
+`Close` still retries at once, but now keeps the age of the series. So a `Close` with a deadline of seconds may make only that one attempt in a long outage, and then leaves its tokens in the wallet.
+A refusal that arrived more than 65 s after the previous one also started a new series, which a congestion can cause. The gap now ends when the frame leaves. Only a table test covers that change.
+
+**The joiners' frames remain.** A joiner does not know the age of the outage. A gateway could name it in the retry time, but that would delay first joins and purchases by up to 55 s after the brokers' return.
+During the outage of the run above, viewers sent 313,000 frames, of which 212,000 counted as retries and 73,000 as exits. The rate of 0.03 explains 97,000 of those retries, and its 3,378 logins at most 78,000 more.
+The remainder is not traced. The count of retries includes every frame that leaves while a retry is ready, whatever has forced it. The run also had 8,900 reconnection frames, each of which stands for a dial of about 24 packets.
+The scenario was not run again, so it is unknown whether the outage still fills a budget of 0.75.
+
+The pairing after the outage is unchanged. The budget was full while those pairs formed, so spreading them would not clearly end it sooner.
 
 ## The standby reserve
 

@@ -90,7 +90,11 @@ func Start(t *testing.T, filter Filter) *Cluster {
 	return c
 }
 
-func (c *Cluster) startServices() {
+// StopBroker stops the broker. The gateways keep their viewers, and refuse requests as unavailable.
+func (c *Cluster) StopBroker() { c.stopBroker() }
+
+// StartBroker starts the stopped broker on its data directory, and does not wait until it serves.
+func (c *Cluster) StartBroker() {
 	ctx, cancel := context.WithCancel(c.network.ctx)
 	result := make(chan error, 1)
 	go func() {
@@ -103,6 +107,10 @@ func (c *Cluster) startServices() {
 		cancel()
 		testutil.RequireNoError(c.t, <-result)
 	})
+}
+
+func (c *Cluster) startServices() {
+	c.StartBroker()
 	c.Admin = testutil.Must(adminclient.New(c.Config, ""))
 	c.Admin.SetDialer(c.network.DialContext)
 	for index := range GatewayCount {

@@ -92,7 +92,8 @@ func (e Closing) apply(s Schedule, now time.Time) Schedule {
 		dialAt = history.notBefore
 	}
 	*history = dialHistory{notBefore: dialAt}
-	return RetriesRestarted{}.apply(s, now)
+	s.retries = s.retries.restartBackoff()
+	return s
 }
 
 // ClosingDialDelay is the longest back-off that remains after Closing.

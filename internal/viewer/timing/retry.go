@@ -2,7 +2,8 @@ package timing
 
 import "time"
 
-// refusalSeriesGap is the time without a refusal that ends a series. It exceeds the longest delay of a retry.
+// refusalSeriesGap is the time from a refusal to the next refused frame that ends a series. It exceeds the longest
+// delay of a retry. It excludes that frame's reply time, since a new series would add prompt retries to a congestion.
 const refusalSeriesGap = Period + 10*time.Second
 
 // RequestBackoff spaces the retries that somebody waits for. In a long outage, its ceiling grows to Period.
@@ -31,7 +32,7 @@ type Refused struct {
 // audience. The retries of background work then leave with any other frame, or force one within a period.
 func (e Refused) apply(s Schedule, now time.Time) Schedule {
 	retries := &s.retries
-	if now.Sub(retries.lastRefusedAt) > refusalSeriesGap {
+	if e.SentAt.Sub(retries.lastRefusedAt) > refusalSeriesGap {
 		*retries = retryState{firstRefusedAt: now}
 	}
 	retries.lastRefusedAt = now
@@ -54,6 +55,12 @@ type RetriesRestarted struct{}
 func (RetriesRestarted) apply(s Schedule, _ time.Time) Schedule {
 	s.retries = retryState{}
 	return s
+}
+
+// restartBackoff makes the retries due, but keeps the age of the series. If the next frame
+// is refused too, the outage has not ended, and a new series would repeat all its prompt retries.
+func (r retryState) restartBackoff() retryState {
+	return retryState{firstRefusedAt: r.firstRefusedAt, lastRefusedAt: r.lastRefusedAt}
 }
 
 // FindRetryTime returns when a retry forces a frame. From readyAt, it shares any frame that leaves.

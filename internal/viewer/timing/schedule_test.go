@@ -94,6 +94,16 @@ func TestRetry(t *testing.T) {
 		{"later series starts promptly", []step{overloaded(0), unavailable(100)}, findRetry(102, Background), 102, 102},
 		{"awaited retries back off together", []step{unavailable(0), unavailable(2), unavailable(2)}, findRetry(3, Awaited), 3.125, 3.5},
 		{"awaited retries slow down in an outage", []step{unavailable(0), unavailable(60), unavailable(120)}, findRetry(121, Awaited), 128.5, 151},
+		{"late refusal continues the series", []step{overloaded(0), {80, Refused{SentAt: toTime(50)}}}, findRetry(81, Background), 107.5, 135},
+		{"exit retries at once", []step{unavailable(0), unavailable(60), {62, Closing{}}}, findRetry(62, Awaited), 62, 62},
+		{
+			"exit keeps the age of an outage", []step{unavailable(0), unavailable(60), {119, Closing{}}, unavailable(120)},
+			findRetry(121, Awaited), 128.5, 151,
+		},
+		{
+			"exit restarts a short back-off", []step{unavailable(0), {1, Closing{}}, {1, Refused{SentAt: toTime(1)}}},
+			findRetry(1, Awaited), 1.025, 1.1,
+		},
 		{"restart ends the wait", []step{overloaded(0), {2, RetriesRestarted{}}}, findRetry(2, Background), 2, 2},
 		{"gateway's retry time holds", []step{overloaded(0)}, findRetry(90, Background), 90, 90},
 	})
