@@ -33,6 +33,9 @@ The SYN filter remains, because a waiting connection has already spent about a q
 
 So the bucket by itself gained little there, and the gentler fall gained more. A share with that fall was not run.
 
-**The comparison that the bucket was built for is still missing.** In the return of an audience after every gateway is killed, both versions had 52 to 62% of the viewers back after 390 s, in two runs each, where 0.5.0 had 99%.
-Those runs do not count: six of them shared three cores, and the generator of the one that was examined lagged by 51 s. A starved generator answers pings late, so the gateway throttles. Each run needs about one and a half cores.
-Until they are repeated, a slower return than in 0.5.0 is not ruled out.
+**The bucket does not speed up the return of an audience after every gateway is killed.** Behind a queue of 0.1 s, 99% were connected after 360 and 370 s at commit befa8660, each with a steady rise.
+Release 0.5.0 had 330 to 380 s in four runs and over 390 s in two, on another day and without the spread reconnections. The runs did not alternate. The count rises by about 45 a second at first and by 10 at the end, so the clients' back-off
+or the budget, and not admission, probably sets that time.
+
+A first attempt at this comparison gave 52 to 62% after 390 s, with the share and with the bucket alike. It does not count: six runs shared three cores, and the generator of the one that was examined lagged by 51 s.
+A starved generator answers pings late, so the gateway throttles. Each run needs about one and a half cores.

@@ -109,3 +109,24 @@ It had 0.088 steady frames per viewer-second, against 0.068 for 0.5.0 at half th
 
 `estimate` now gives each uploader 80% of its uplink and each pair 2.7 connections. With all idle capacity seeding, it predicts 45%, so that goal is at the ceiling of an ideal flow. It assumes half, which gives 37%.
 `internet-hard.json` ran only at scale 0.0002, for 240 s in virtual time. It had an offload of 25.7%, where `estimate` gives 21.5%. At scale 0.001, `estimate` projects 33%.
+
+## The full runs
+
+These are of commit befa8660, with all of this release's work on peers. They ran side by side, each on cores of its own, and none had a violation.
+
+| Run | Offload | Peer share | Within one ISP | Waste | Honest uploads paid | Steady frames per viewer-second | Network lag, p95 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `sim internet.json --scale 0.001`, 900 s | **37.7%** | 42.3% | 46.8% | 4.1% | 99.98% | 0.078 | 6.2 ms |
+| `sim internet-hard.json --scale 0.001`, 900 s | **27.5%** | 32.0% | 41.6% | 4.0% | 99.96% | 0.068 | 1.3 ms |
+
+Both miss their goals of 45% and 40%. The first run's generator had a lag of 184 ms at the 99th percentile, so it was short of CPU at times. Seeding and waste are the 4.6 points between peer share and offload.
+`estimate` was 5 points too high for the second.
+
+The lab's ten browsers got 66.8, 67.0 and 66.7% in three runs of 240 s, at 5.16 to 5.17 Mbit/s, with no stall and no buffer under 6 s. The CDN sent 0.35, 0.35 and 0.36 bytes for each played byte.
+
+## Pages that are short of CPU
+
+The browser test "a pair forms through a neighbour" once timed out in CI. Five copies of it on six cores, which is 30 pages, reproduce that with the old controller (at least four of five) and with the new one (five of five).
+The last page gets a few chunks, and then mostly has no uploader for the rest of the test's 90 s. The probable cause is the exclusion of 2 minutes after a pair that fails before it is proven; no trace has confirmed it.
+The test passed 18 of 18 times with three copies on six cores, before the new controller. CI's compute steps had shared the browsers' cores under the idle policy, which ranks threads only within an autogroup, and now stay off them.
+A shorter first exclusion would help slow devices too, but costs more offers to liars, and was not tried.

@@ -10,7 +10,7 @@ import (
 
 // The expected values are the offloads of sim, from journal/decisions/uplink-delay.md.
 func TestOffloadOnANetworkIsNearThatOfSim(t *testing.T) {
-	for name, run := range map[string]struct{ scale, offload float64 }{"internet": {0.001, 0.36}, "internet-hard": {0.0002, 0.257}} {
+	for name, run := range map[string]struct{ scale, offload float64 }{"internet": {0.001, 0.377}, "internet-hard": {0.001, 0.275}} {
 		offload, _ := computeShares(testutil.Must(testutil.Must(workload.Load(name)).Scale(run.scale)), Options{})
 		t.Logf("%s: %.3f", name, offload)
 		if math.Abs(offload-run.offload) > MaxErrorPoints/100.0 {
