@@ -102,3 +102,18 @@ Exits raise a viewer's churn, and so its reserve. Two rules kept it from growing
 
 A standby chain shares a frame, whereas a replacement without one forces a frame. So a smaller reserve saves the ledger 9% of its opens, and the gateways nothing. The reserve is unchanged, and
 [the last rule](../../experiments/reservegrowth/README.md) is an experiment.
+
+## All changes together
+
+These runs are of commit 20e66e3b. Up to 21 ran side by side on 32 otherwise idle virtual cores, and none had a violation. Each cell gives the first commitment's p99. A budget of 0.75 has seeds 1 to 3, and a lower one seed 1.
+
+| Scenario | 0.75 | 0.6 | 0.5 | 0.4 | Lowest budget that passed [before](burst-baselines.md) |
+| --- | --- | --- | --- | --- | --- |
+| `exits` | 0.25 to 0.26 s | Not run | Not run | At 0.39, 0.48 to 0.55 s with three seeds | 0.6 |
+| `burst` | 0.25 s | 0.29 s | 0.52 s | **Fails,** 87 s | 1.0 |
+| `autoplay` | 0.25 s | 0.28 s | 0.31 s | 0.34 s | 1.5 |
+| `flash` | 0.36 to 0.41 s | **Fails,** 45 s | **Fails,** 153 s | **Fails,** 164 s | None up to 5 |
+| `zone` | 0.49 to 0.53 s | **Fails,** 128 s | **Fails,** 141 s | **Fails,** 162 s | 1.0 |
+| `slow-broker` | 0.25 to 0.26 s | 0.32 s | 0.32 s | 0.39 s | 1.0 |
+
+So all six pass at 0.75, and `exits` at 0.39. The two that fail at 0.6 are those that lose a gateway host. `burst` was not run with every leaver closing at once.
