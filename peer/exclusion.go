@@ -16,7 +16,10 @@ const (
 	avoidDuration = 20 * time.Second
 	// faultAvoidDuration replaces it for a source that was unreachable or too slow.
 	faultAvoidDuration = 2 * time.Minute
-	// maxAvoidDoublings limits the growth of both.
+	// firstFaultAvoidDuration replaces both after the first failure of an account. One failure says little, since a
+	// stall of either end causes one too.
+	firstFaultAvoidDuration = 10 * time.Second
+	// maxAvoidDoublings limits the growth of avoidDuration and faultAvoidDuration.
 	maxAvoidDoublings = 8
 )
 
@@ -27,10 +30,12 @@ type exclusion struct {
 	until time.Time
 	// unusedPairCount is the number of consecutive pairs that ended unproven.
 	unusedPairCount int
+	// hasFailed is set by a pair that did not end in order, and cleared only by a proven pair that did.
+	hasFailed bool
 	// failedAt is the end of the last pair if that was not orderly, and otherwise zero.
 	failedAt time.Time
-	// brokenAddress is 0 unless that pair was proven, and its network broke. It is then the uploader's address
-	// at the gateway. Another address shows that the uploader is back, and ends the exclusion.
+	// brokenAddress is 0 unless the network broke the last proven pair, and all since have failed. It is then the
+	// uploader's address at the gateway. Another address shows that the uploader is back, and ends the exclusion.
 	brokenAddress client.PeerID
 	// banned also refuses the account's own offers.
 	banned bool
@@ -47,14 +52,21 @@ func (l exclusionList) recordPairEnd(account payword.AccountID, orderly, deliver
 	if l.isBanned(account, now) {
 		return
 	}
-	var entry exclusion
+	previous := l[account]
+	entry := exclusion{hasFailed: !orderly || previous.hasFailed && !delivered}
 	duration := avoidDuration
 	if !orderly {
 		duration, entry.failedAt = faultAvoidDuration, now
 	}
+	if !orderly && !delivered {
+		entry.brokenAddress = previous.brokenAddress // The uploader may still be offline.
+	}
 	if !delivered {
-		duration <<= min(l[account].unusedPairCount, maxAvoidDoublings)
-		entry.unusedPairCount = l[account].unusedPairCount + 1
+		duration <<= min(previous.unusedPairCount, maxAvoidDoublings)
+		entry.unusedPairCount = previous.unusedPairCount + 1
+	}
+	if !orderly && !previous.hasFailed {
+		duration = firstFaultAvoidDuration
 	}
 	entry.until = now.Add(duration)
 	l.store(account, entry)
@@ -68,11 +80,14 @@ func (l exclusionList) recordBrokenAddress(account payword.AccountID, address cl
 	}
 }
 
-// recordAddress receives the address at which the tracker has named account.
-func (l exclusionList) recordAddress(account payword.AccountID, address client.PeerID) {
-	if broken := l[account].brokenAddress; broken != 0 && broken != address {
-		delete(l, account)
+// recordAddress receives the address at which the tracker has named account, and reports whether the uploader is back.
+func (l exclusionList) recordAddress(account payword.AccountID, address client.PeerID) (hasReturned bool) {
+	broken := l[account].brokenAddress
+	if broken == 0 || broken == address {
+		return false
 	}
+	delete(l, account)
+	return true
 }
 
 // forgiveFailures ends the exclusions of the pairs that have failed since start. It keeps their counts, so the
@@ -80,7 +95,7 @@ func (l exclusionList) recordAddress(account payword.AccountID, address client.P
 func (l exclusionList) forgiveFailures(start time.Time) {
 	for account, entry := range l {
 		if entry.failedAt.After(start) {
-			l[account] = exclusion{unusedPairCount: entry.unusedPairCount}
+			l[account] = exclusion{unusedPairCount: entry.unusedPairCount, hasFailed: entry.hasFailed}
 		}
 	}
 }

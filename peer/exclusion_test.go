@@ -25,6 +25,28 @@ func TestPayeeThatDeliversNothingGetsFewOffers(t *testing.T) {
 	}
 }
 
+func TestExclusionIsShortOnlyAfterTheFirstFailure(t *testing.T) {
+	exclusions, account, now := make(exclusionList), payword.AccountID{1}, time.Now()
+	for index, step := range []struct {
+		isOrderly, isProven bool
+		expected            time.Duration
+	}{
+		{false, false, 10 * time.Second},
+		{false, false, 4 * time.Minute},
+		{false, true, 2 * time.Minute},
+		{true, false, 20 * time.Second},
+		{false, true, 2 * time.Minute},
+		{true, true, 20 * time.Second},
+		{false, true, 10 * time.Second},
+		{false, true, 2 * time.Minute},
+	} {
+		exclusions.recordPairEnd(account, step.isOrderly, step.isProven, now)
+		if duration := exclusions[account].until.Sub(now); duration != step.expected {
+			t.Errorf("pair %d excludes the account for %v, expected %v", index, duration, step.expected)
+		}
+	}
+}
+
 func TestBanOutlastsOtherExclusions(t *testing.T) {
 	exclusions, banned, now := make(exclusionList), payword.AccountID{}, time.Now()
 	exclusions.ban(banned, now)

@@ -76,7 +76,7 @@ func (p *Peer) handleCandidates(candidates []client.Candidate) {
 	defer p.mutex.Unlock()
 	now := time.Now()
 	for _, candidate := range candidates {
-		p.exclusions.recordAddress(candidate.Handle.Account, candidate.Peer)
+		p.recordAddressLocked(candidate.Handle.Account, candidate.Peer)
 	}
 	if p.downloader.canOfferLocked(now) {
 		p.election.electSeederLocked(candidates, now)

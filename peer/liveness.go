@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/viewer/peerwire"
 	"github.com/novellastream/chunkpay/payword"
 )
@@ -223,6 +224,19 @@ func (p *Peer) searchForLostUploaderLocked(now time.Time) {
 	if now.Sub(m.uploaderLostAt) < returnTimeout && now.Sub(m.searchedAt) >= returnSearchInterval {
 		m.searchedAt = now
 		p.downloader.planner.ResetSearch()
+	}
+}
+
+// recordAddressLocked receives the address at which the tracker has named account. If that shows the return of a lost
+// uploader, an offer to its old address can only time out, and must not delay the offer to the new one.
+func (p *Peer) recordAddressLocked(account payword.AccountID, address client.PeerID) {
+	if !p.exclusions.recordAddress(account, address) {
+		return
+	}
+	for _, s := range p.downloader.sources {
+		if s.account == account && s.state == pairConnecting {
+			s.cancel(errNetworkChanged)
+		}
 	}
 }
 

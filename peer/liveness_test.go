@@ -220,6 +220,7 @@ func TestPairRecoversFromAFaultOfEitherNetwork(t *testing.T) {
 		},
 		"outage of 4 s":  func(_ *viewer, s *site) { s.interrupt(4*time.Second, false) },
 		"outage of 8 s":  func(_ *viewer, s *site) { s.interrupt(8*time.Second, false) },
+		"outage of 19 s": func(_ *viewer, s *site) { s.interrupt(19*time.Second, true) },
 		"outage of 45 s": func(_ *viewer, s *site) { s.interrupt(45*time.Second, false) },
 		"outage of 45 s, and a new address that the app reports": func(v *viewer, s *site) {
 			s.interrupt(45*time.Second, true)
@@ -258,14 +259,15 @@ func (s *site) interrupt(duration time.Duration, changesAddress bool) {
 	s.setState(false, changesAddress)
 }
 
-func TestUploaderThatHasVanishedGetsNoOffer(t *testing.T) {
+// The uploader may only have stalled, so it gets a second offer.
+func TestUploaderThatHasVanishedGetsOneFurtherOffer(t *testing.T) {
 	runSwarm(t, func(t *testing.T, s *swarm) {
 		_, downloader, uploaderSite, _ := s.startPairAtSites()
 		uploaderSite.setState(true, false)
 		time.Sleep(silentPairTimeout + time.Second)
 		testutil.RequireEqual(t, "UploaderCount", downloader.Statistics().UploaderCount, 0)
 		time.Sleep(faultAvoidDuration - 10*time.Second)
-		testutil.RequireEqual(t, "OfferCount", downloader.Statistics().OfferCount, 1)
+		testutil.RequireEqual(t, "OfferCount", downloader.Statistics().OfferCount, 2)
 		testutil.RequireEqual(t, "connections to the gateway", downloader.Client().Stats().Connections, 1)
 	})
 }
