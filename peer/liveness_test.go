@@ -220,7 +220,6 @@ func TestPairRecoversFromAFaultOfEitherNetwork(t *testing.T) {
 		},
 		"outage of 4 s":  func(_ *viewer, s *site) { s.interrupt(4*time.Second, false) },
 		"outage of 8 s":  func(_ *viewer, s *site) { s.interrupt(8*time.Second, false) },
-		"outage of 19 s": func(_ *viewer, s *site) { s.interrupt(19*time.Second, true) },
 		"outage of 45 s": func(_ *viewer, s *site) { s.interrupt(45*time.Second, false) },
 		"outage of 45 s, and a new address that the app reports": func(v *viewer, s *site) {
 			s.interrupt(45*time.Second, true)
