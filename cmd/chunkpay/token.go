@@ -33,7 +33,7 @@ func newAdminTokenCommand() *cobra.Command {
 	command.Use, command.GroupID = "admin-token ACTOR", groupCluster
 	command.Short = "Print a token for the admin API"
 	command.Example = "  chunkpay admin-token billing-system --roles billing --lifetime 720h"
-	command.Flags().StringSliceVar(&roleNames, "roles", []string{string(auth.RoleSupport)}, "any of support, billing, operator and backup")
+	command.Flags().StringSliceVar(&roleNames, "roles", []string{string(auth.RoleSupport)}, fmt.Sprint("any of ", auth.Roles))
 	command.PreRunE = func(*cobra.Command, []string) error {
 		for _, name := range roleNames {
 			role, err := auth.ParseRole(name)

@@ -34,7 +34,8 @@ type Write interface {
 // WriteRoute is the POST route of one type of Write.
 type WriteRoute struct {
 	Path string
-	Role auth.Role
+	// Roles lists the roles of which a token needs one.
+	Roles []auth.Role
 	// IsCallIDOptional is for an operation that takes effect once for each reference, and that only a limit can
 	// refuse for a time. Equal requests without HeaderCallID share such a refusal.
 	IsCallIDOptional bool
@@ -65,8 +66,8 @@ func (r *WriteRoute) CheckResult(result Result) error {
 // WriteRoutes lists the routes that defineWriteRoute has returned.
 var WriteRoutes []*WriteRoute
 
-func defineWriteRoute[Item Write](path string, role auth.Role) *WriteRoute {
-	route := &WriteRoute{Path: path, Role: role, DecodeItems: func(decode func(any) *protocol.Error) ([]Write, *protocol.Error) {
+func defineWriteRoute[Item Write](path string, roles ...auth.Role) *WriteRoute {
+	route := &WriteRoute{Path: path, Roles: roles, DecodeItems: func(decode func(any) *protocol.Error) ([]Write, *protocol.Error) {
 		var list ItemList[Item]
 		failure := decode(&list)
 		items := make([]Write, len(list.Items))

@@ -128,7 +128,7 @@ type Freeze struct {
 	ByID bool `json:"by_id,omitempty"`
 }
 
-var freezeRoute = defineWriteRoute[Freeze]("/v1/freezes", auth.RoleBilling)
+var freezeRoute = defineWriteRoute[Freeze]("/v1/freezes", auth.RoleFreeze, auth.RoleBilling)
 
 // Route implements Write.
 func (Freeze) Route() *WriteRoute { return freezeRoute }

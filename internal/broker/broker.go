@@ -277,7 +277,8 @@ func (b *broker) newControlPlane(dataDirectory string, reportRouter *router.Rout
 	registry := b.newRegistry()
 	registry.MustRegister(b.tracker.Collectors()...)
 	return adminserver.New(adminserver.Options{
-		Cluster: b.cluster, Router: b.router, Verifier: b.adminVerifier, Backend: backend, Logger: b.logger, LogOutput: b.logOutput,
+		Cluster: b.cluster, BrokerID: b.id, Router: b.router, Verifier: b.adminVerifier, Backend: backend,
+		Logger: b.logger, LogOutput: b.logOutput,
 		Metrics: &utilization.Gatherer{Processes: registry, CoreCount: availableCoreCount, DataDirectory: dataDirectory},
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -68,7 +69,7 @@ func TestRequestThatWaitedInAPausedBrokerUndoesNoLaterWrite(t *testing.T) {
 	testutil.RequireNoError(t, h.Resume(paused))
 	h.waitUntil("the resumed broker has ended the request", func() bool {
 		log := string(testutil.Must(os.ReadFile(h.LogPath(paused))))
-		return strings.Contains(log, "admin write answered") || strings.Contains(log, "admin write failed")
+		return regexp.MustCompile(`"msg":"admin request".*"operation":"POST /v1/freezes"`).MatchString(log)
 	})
 	testutil.RequireEqual(t, "frozen", testutil.Must(h.admin.GetAccount(h.ctx, "viewer")).Frozen, true)
 }

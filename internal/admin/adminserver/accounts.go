@@ -30,17 +30,20 @@ func checkItems[Item any](items []Item, validate func(Item) error) *protocol.Err
 	return nil
 }
 
-func (s *Server) handleBalances(request *http.Request, _ *writeLog) (any, *protocol.Error) {
+func (s *Server) handleBalances(request *http.Request, record *auditRecord) (any, *protocol.Error) {
 	var subjects admin.ItemList[string]
 	failure := httpjson.ReadStrictBody(request, admin.MaxBodySize, &subjects)
 	if failure = cmp.Or(failure, checkItems(subjects.Items, admin.ValidateAccount)); failure != nil {
 		return nil, failure
 	}
 	requests := make([]router.Request, len(subjects.Items))
+	accounts := make([]payword.AccountID, len(subjects.Items))
 	for index, subject := range subjects.Items {
 		account := payword.DeriveAccountID(s.accountKey, subject)
+		accounts[index] = account
 		requests[index] = router.Request{Shard: account.Shard(s.options.Cluster.ShardCount), Account: account, Message: &protocol.GetBalance{}}
 	}
+	record.addAccounts(accounts)
 	replies, failure := s.callUntilFinal(request.Context(), requests)
 	balances := make([]protocol.Balance, len(replies))
 	for index := 0; failure == nil && index < len(replies); index++ {
@@ -66,7 +69,7 @@ func (s *Server) parseAccount(request *http.Request) (payword.AccountID, *protoc
 // parseNamedAccount also returns the name of the account, unless the path has its ID.
 func (s *Server) parseNamedAccount(request *http.Request) (name string, id payword.AccountID, failure *protocol.Error) {
 	text, err := url.PathUnescape(request.PathValue("account"))
-	switch format := cmp.Or(request.FormValue("format"), "name"); format {
+	switch format := cmp.Or(request.URL.Query().Get("format"), "name"); format {
 	case "name":
 		name = text
 	case "hex":
@@ -87,7 +90,7 @@ func (s *Server) parseNamedAccount(request *http.Request) (name string, id paywo
 	return name, payword.DeriveAccountID(s.accountKey, name), nil
 }
 
-func (s *Server) handleAccount(request *http.Request, _ *writeLog) (any, *protocol.Error) {
+func (s *Server) handleAccount(request *http.Request, _ *auditRecord) (any, *protocol.Error) {
 	name, id, failure := s.parseNamedAccount(request)
 	if failure != nil {
 		return nil, failure

@@ -29,7 +29,7 @@ func parseNumber(name, text string, minimum uint32) (uint32, *protocol.Error) {
 	return uint32(number), nil
 }
 
-func (s *Server) handleGetPeriod(request *http.Request, _ *writeLog) (any, *protocol.Error) {
+func (s *Server) handleGetPeriod(request *http.Request, _ *auditRecord) (any, *protocol.Error) {
 	period, failure := parseNumber("period", request.PathValue("period"), 1)
 	if failure != nil {
 		return nil, failure
@@ -39,7 +39,7 @@ func (s *Server) handleGetPeriod(request *http.Request, _ *writeLog) (any, *prot
 
 // handleClosePeriod may leave only some shards closed if it fails. No report
 // exists until a repeat has closed the rest, and the next period cannot close.
-func (s *Server) handleClosePeriod(request *http.Request, log *writeLog) (any, *protocol.Error) {
+func (s *Server) handleClosePeriod(request *http.Request, log *auditRecord) (any, *protocol.Error) {
 	ctx := request.Context()
 	period, failure := parseNumber("period", request.PathValue("period"), 1)
 	if failure != nil {
@@ -94,7 +94,7 @@ func (s *Server) buildPeriodReport(ctx context.Context, period uint32) (*admin.P
 	return report, nil
 }
 
-func (s *Server) handleBillCredits(request *http.Request, _ *writeLog) (any, *protocol.Error) {
+func (s *Server) handleBillCredits(request *http.Request, _ *auditRecord) (any, *protocol.Error) {
 	period, periodFailure := parseNumber("period", request.PathValue("period"), 1)
 	offset, offsetFailure := parseNumber("offset", cmp.Or(request.FormValue("offset"), "0"), 0)
 	shard, shardFailure := s.parseShard(request, request.FormValue("shard"))
@@ -105,7 +105,7 @@ func (s *Server) handleBillCredits(request *http.Request, _ *writeLog) (any, *pr
 	return retryUntilFinal(ctx, func() (*admin.BillCreditPage, *protocol.Error) { return s.options.Backend.ReadBillCredits(ctx, query) })
 }
 
-func (s *Server) handleEscrow(request *http.Request, _ *writeLog) (any, *protocol.Error) {
+func (s *Server) handleEscrow(request *http.Request, _ *auditRecord) (any, *protocol.Error) {
 	account, failure := s.parseAccount(request)
 	if failure != nil {
 		return nil, failure

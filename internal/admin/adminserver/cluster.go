@@ -10,21 +10,21 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-func (s *Server) handleStatus(request *http.Request, _ *writeLog) (any, *protocol.Error) {
+func (s *Server) handleStatus(request *http.Request, _ *auditRecord) (any, *protocol.Error) {
 	return s.options.Backend.GetStatus(request.Context()), nil
 }
 
-func (s *Server) handleAudit(request *http.Request, _ *writeLog) (any, *protocol.Error) {
+func (s *Server) handleAudit(request *http.Request, _ *auditRecord) (any, *protocol.Error) {
 	ctx := request.Context()
 	return retryUntilFinal(ctx, func() (*admin.Audit, *protocol.Error) { return s.options.Backend.RunAudit(ctx) })
 }
 
-func (s *Server) handleGetSettings(request *http.Request, _ *writeLog) (any, *protocol.Error) {
+func (s *Server) handleGetSettings(request *http.Request, _ *auditRecord) (any, *protocol.Error) {
 	ctx := request.Context()
 	return retryUntilFinal(ctx, func() (*admin.Settings, *protocol.Error) { return s.options.Backend.GetSettings(ctx) })
 }
 
-func (s *Server) handlePutSettings(request *http.Request, log *writeLog) (any, *protocol.Error) {
+func (s *Server) handlePutSettings(request *http.Request, log *auditRecord) (any, *protocol.Error) {
 	var body admin.SettingsRequest
 	if failure := httpjson.ReadStrictBody(request, admin.MaxBodySize, &body); failure != nil {
 		return nil, failure
@@ -53,7 +53,7 @@ func parseBrokerID(request *http.Request) (uint16, *protocol.Error) {
 	return uint16(id), nil
 }
 
-func (s *Server) handlePutBroker(request *http.Request, log *writeLog) (any, *protocol.Error) {
+func (s *Server) handlePutBroker(request *http.Request, log *auditRecord) (any, *protocol.Error) {
 	var change admin.BrokerChange
 	id, failure := parseBrokerID(request)
 	if failure == nil {
@@ -66,7 +66,7 @@ func (s *Server) handlePutBroker(request *http.Request, log *writeLog) (any, *pr
 	return struct{}{}, s.changeClusterOnce(request, change, s.options.Backend.PrepareBrokerChange(request.Context(), id, &change))
 }
 
-func (s *Server) handleDeleteBroker(request *http.Request, log *writeLog) (any, *protocol.Error) {
+func (s *Server) handleDeleteBroker(request *http.Request, log *auditRecord) (any, *protocol.Error) {
 	id, failure := parseBrokerID(request)
 	if failure != nil {
 		return nil, failure
@@ -75,7 +75,7 @@ func (s *Server) handleDeleteBroker(request *http.Request, log *writeLog) (any, 
 	return struct{}{}, s.changeClusterOnce(request, nil, s.options.Backend.PrepareBrokerChange(request.Context(), id, nil))
 }
 
-func (s *Server) handleDeleteGatewayHost(request *http.Request, log *writeLog) (any, *protocol.Error) {
+func (s *Server) handleDeleteGatewayHost(request *http.Request, log *auditRecord) (any, *protocol.Error) {
 	log.recordStart()
 	return struct{}{}, s.changeClusterOnce(request, nil, func() *protocol.Error {
 		return s.options.Backend.RemoveGatewayHost(request.Context(), request.PathValue("address"))

@@ -45,20 +45,17 @@ func (s *Server) addFeed() {
 		"entries": s.serveEntries, "snapshot": s.serveSnapshot, "history": s.serveHistoryFile, "brokers": s.serveBrokers, "names": s.serveNames,
 		"items": s.serveRecentItems,
 	} {
-		s.mux.HandleFunc("GET "+admin.PathShards+"{shard}/"+resource, func(writer http.ResponseWriter, request *http.Request) {
+		respond := func(writer http.ResponseWriter, request *http.Request, record *auditRecord) *protocol.Error {
+			record.isPoll = resource == "entries" || resource == "items" || resource == "brokers"
 			writer.Header().Set("Content-Type", "application/octet-stream")
-			var shard uint16
-			_, failure := s.authorize(request, []auth.Role{auth.RoleBackup, auth.RoleBilling, auth.RoleOperator})
-			if failure == nil {
-				shard, failure = s.parseShard(request, request.PathValue("shard"))
-			}
-			if failure == nil {
-				failure = serve(writer, request, shard)
-			}
+			shard, failure := s.parseShard(request, request.PathValue("shard"))
 			if failure != nil {
-				httpjson.WriteResponse(writer, nil, failure)
+				return failure
 			}
-		})
+			return serve(writer, request, shard)
+		}
+		roles := []auth.Role{auth.RoleBackup, auth.RoleBilling, auth.RoleOperator}
+		s.addRoute("GET "+admin.PathShards+"{shard}/"+resource, roles, respond)
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-func (s *Server) handleSavings(request *http.Request, _ *writeLog) (any, *protocol.Error) {
+func (s *Server) handleSavings(request *http.Request, _ *auditRecord) (any, *protocol.Error) {
 	query, err := savings.ParseQuery(request.URL.Query(), s.options.Backend.ReadClock())
 	if err != nil {
 		return nil, protocol.Errorf(protocol.CodeInvalidArgument, "%v", err)

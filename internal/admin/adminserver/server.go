@@ -9,13 +9,11 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/novellastream/chunkpay/internal/admin"
-	"github.com/novellastream/chunkpay/internal/api/httpjson"
 	"github.com/novellastream/chunkpay/internal/base/httpserver"
 	"github.com/novellastream/chunkpay/internal/base/logwriter"
 	"github.com/novellastream/chunkpay/internal/base/sys/filelimit"
@@ -72,9 +70,10 @@ type Options struct {
 	Verifier *auth.Verifier
 	Backend  Backend
 	Metrics  prometheus.Gatherer
-	// Logger receives one record for each write, with its actor.
-	Logger *slog.Logger
-	// LogOutput is the output of Logger, or nil if that blocks until a record is written.
+	BrokerID uint16
+	Logger   *slog.Logger
+	// LogOutput is the output of Logger, and receives the audit records. If it is nil, Logger does, and must block
+	// until a record is written.
 	LogOutput *logwriter.Writer
 }
 
@@ -83,14 +82,15 @@ type Server struct {
 	options    Options
 	accountKey []byte
 	mux        *http.ServeMux
+	audit      *auditLog
 	// slots holds one element for each request in progress.
 	slots  chan struct{}
 	window sendWindow
 }
 
 // handler answers an authorized request. It passes the attributes of its write,
-// if it has one, to log.
-type handler func(request *http.Request, log *writeLog) (any, *protocol.Error)
+// if it has one, to record.recordStart.
+type handler func(request *http.Request, record *auditRecord) (any, *protocol.Error)
 
 // route is one operation of the API.
 type route struct {
@@ -101,8 +101,8 @@ type route struct {
 }
 
 func (s *Server) listRoutes() []route {
-	anyRole := []auth.Role{auth.RoleSupport, auth.RoleBilling, auth.RoleOperator}
-	accountReaders := []auth.Role{auth.RoleSupport, auth.RoleBilling}
+	anyRole := []auth.Role{auth.RoleSupport, auth.RoleFreeze, auth.RoleBilling, auth.RoleOperator}
+	accountReaders := []auth.Role{auth.RoleSupport, auth.RoleFreeze, auth.RoleBilling}
 	billing, operator := []auth.Role{auth.RoleBilling}, []auth.Role{auth.RoleOperator}
 	routes := []route{
 		{"GET " + admin.PathStatus, anyRole, s.handleStatus},
@@ -124,7 +124,7 @@ func (s *Server) listRoutes() []route {
 		{"GET " + admin.PathPeriods + "{period}/bill-credits", billing, s.handleBillCredits},
 	}
 	for _, write := range admin.WriteRoutes {
-		routes = append(routes, route{"POST " + write.Path, []auth.Role{write.Role}, s.newWriteHandler(write)})
+		routes = append(routes, route{"POST " + write.Path, write.Roles, s.newWriteHandler(write)})
 	}
 	return routes
 }
@@ -136,18 +136,13 @@ func New(options Options) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{
-		options: options, accountKey: accountKey,
+		options: options, accountKey: accountKey, audit: newAuditLog(&options),
 		mux: http.NewServeMux(), slots: make(chan struct{}, maxConcurrentRequests),
 	}
 	for _, next := range s.listRoutes() {
-		s.mux.HandleFunc(next.pattern, func(writer http.ResponseWriter, request *http.Request) {
-			response, failure := s.serveRoute(next, request)
-			httpjson.WriteResponse(writer, response, failure)
-		})
+		s.addRoute(next.pattern, next.roles, s.newJSONResponder(next.handle))
 	}
-	s.mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
-		httpjson.WriteResponse(writer, nil, protocol.Errorf(protocol.CodeNotFound, "%s %s is not an operation of the admin API", request.Method, request.URL.Path))
-	})
+	s.addAuditedRoute("/", s.refuseUnknownRoute)
 	s.addFeed()
 	s.addMonitoring()
 	return s, nil
@@ -159,13 +154,11 @@ func (s *Server) addMonitoring() {
 	})
 	s.mux.HandleFunc("GET /targets", s.serveTargets)
 	for name, profile := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
-		s.mux.HandleFunc("GET /debug/pprof/"+name, func(writer http.ResponseWriter, request *http.Request) {
-			if _, failure := s.authorize(request, []auth.Role{auth.RoleOperator}); failure != nil {
-				httpjson.WriteResponse(writer, nil, failure)
-				return
-			}
+		respond := func(writer http.ResponseWriter, request *http.Request, _ *auditRecord) *protocol.Error {
 			profile(writer, request)
-		})
+			return nil
+		}
+		s.addRoute("GET /debug/pprof/"+name, []auth.Role{auth.RoleOperator}, respond)
 	}
 }
 
@@ -188,84 +181,4 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tl
 	}()
 	<-ctx.Done()
 	drainer.Drain(listener, drainTimeout)
-}
-
-func (s *Server) authorize(request *http.Request, roles []auth.Role) (*auth.Claims, *protocol.Error) {
-	token, failure := httpjson.ReadBearerToken(request)
-	if failure != nil {
-		return nil, failure
-	}
-	claims, failure := s.options.Verifier.VerifyToken(token)
-	if failure == nil {
-		failure = s.checkRestore(claims)
-	}
-	if failure == nil && !slices.ContainsFunc(roles, claims.HasRole) {
-		return nil, protocol.Errorf(protocol.CodeForbidden, "token of %q has roles %v, but the operation needs one of %v", claims.Subject, claims.Roles, roles)
-	}
-	return claims, failure
-}
-
-func (s *Server) serveRoute(next route, request *http.Request) (any, *protocol.Error) {
-	// An operator must be able to repair a cluster that has no time.
-	if !slices.Contains(next.roles, auth.RoleOperator) {
-		if failure := s.options.Backend.WaitForTime(request.Context()); failure != nil {
-			return nil, failure
-		}
-	}
-	claims, failure := s.authorize(request, next.roles)
-	if failure != nil {
-		return nil, failure
-	}
-	isRead := request.Method == http.MethodGet || request.Method == http.MethodHead || request.URL.Path == admin.PathBalances || request.URL.Path == admin.PathAudit
-	if !isRead {
-		if failure := checkCallID(request); failure != nil {
-			return nil, failure
-		}
-	}
-	// A write would wait for its log record, and keep a slot from the reads meanwhile.
-	if err := s.options.LogOutput.CheckOutput(); err != nil && !isRead {
-		return nil, protocol.Errorf(protocol.CodeUnavailable, "%v", err)
-	}
-	select {
-	case s.slots <- struct{}{}:
-		defer func() { <-s.slots }()
-	case <-request.Context().Done():
-		return nil, protocol.NewError(protocol.CodeOverloaded)
-	}
-	log := writeLog{actor: claims.Subject, output: s.options.LogOutput, logger: s.options.Logger.With("actor", claims.Subject, "operation", request.Method+" "+request.URL.Path)}
-	// The leader of each shard verifies the token again.
-	token, _ := httpjson.ReadBearerToken(request) // authorize has read it.
-	response, failure := next.handle(request.WithContext(router.WithAdminToken(request.Context(), token)), &log)
-	return response, log.recordOutcome(failure)
-}
-
-// writeLog logs a write before it starts, so that a crash cannot hide its actor,
-// and again with its outcome.
-type writeLog struct {
-	actor   string
-	logger  *slog.Logger
-	output  *logwriter.Writer
-	started bool
-}
-
-func (l *writeLog) recordStart(attributes ...any) {
-	l.started = true
-	l.logger.Info("admin write started", attributes...)
-	l.output.Flush()
-}
-
-// recordOutcome returns the failure for the response. After the start of a write, it replaces each
-// retryable code with protocol.CodeUnknown, because an earlier step may have had an effect.
-func (l *writeLog) recordOutcome(failure *protocol.Error) *protocol.Error {
-	switch {
-	case !l.started:
-	case failure == nil:
-		l.logger.Info("admin write answered")
-	default:
-		if failure.Reason.Retryable() {
-			failure = protocol.Errorf(protocol.CodeUnknown, "%s", failure.Message)
-		}
-		l.logger.Warn("admin write failed", "error", failure)
-	}
-	return failure
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-func (s *Server) handleStatement(request *http.Request, _ *writeLog) (any, *protocol.Error) {
+func (s *Server) handleStatement(request *http.Request, _ *auditRecord) (any, *protocol.Error) {
 	dayCount, failure := wire.ParseDayCount(request.FormValue("days"))
 	if failure != nil {
 		return nil, failure
@@ -20,7 +20,7 @@ func (s *Server) handleStatement(request *http.Request, _ *writeLog) (any, *prot
 	return accountHistory.BuildStatement(s.options.Backend.ReadClock(), dayCount), nil
 }
 
-func (s *Server) handleHistory(request *http.Request, _ *writeLog) (any, *protocol.Error) {
+func (s *Server) handleHistory(request *http.Request, _ *auditRecord) (any, *protocol.Error) {
 	return s.readHistory(request)
 }
 

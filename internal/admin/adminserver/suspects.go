@@ -6,6 +6,6 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-func (s *Server) handleSuspects(request *http.Request, _ *writeLog) (any, *protocol.Error) {
+func (s *Server) handleSuspects(request *http.Request, _ *auditRecord) (any, *protocol.Error) {
 	return s.options.Backend.ListSuspects(request.Context()), nil
 }

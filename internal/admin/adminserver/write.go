@@ -17,11 +17,8 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// maxLoggedItems is the largest write whose items are logged one by one.
-const maxLoggedItems = 16
-
 func (s *Server) newWriteHandler(route *admin.WriteRoute) handler {
-	return func(request *http.Request, log *writeLog) (any, *protocol.Error) {
+	return func(request *http.Request, log *auditRecord) (any, *protocol.Error) {
 		items, failure := route.DecodeItems(func(list any) *protocol.Error { return httpjson.ReadStrictBody(request, admin.MaxBodySize, list) })
 		if failure = cmp.Or(failure, checkItems(items, admin.Write.Validate)); failure != nil {
 			return nil, failure
@@ -39,6 +36,9 @@ func (s *Server) newWriteHandler(route *admin.WriteRoute) handler {
 		logWrites(log, writes)
 		identifyWrites(request, writes)
 		results, failure := s.executeWrites(request.Context(), writes)
+		if failure == nil {
+			log.addAttributes("item_codes", countCodes(results))
+		}
 		return admin.ResultList[admin.Result]{Results: results}, failure
 	}
 }
@@ -52,9 +52,9 @@ type pendingWrite struct {
 }
 
 // logWrites logs operations, which have account IDs and digests in place of names and free text.
-func logWrites(log *writeLog, writes []pendingWrite) {
+func logWrites(log *auditRecord, writes []pendingWrite) {
 	if len(writes) <= maxLoggedItems {
-		operations := make([]string, len(writes))
+		operations := make([]json.RawMessage, len(writes))
 		for index := range writes {
 			operations[index] = describeOperation(writes[index].Operation)
 		}
@@ -71,9 +71,18 @@ func logWrites(log *writeLog, writes []pendingWrite) {
 		"last", describeOperation(writes[len(writes)-1].Operation), "digest", hex.EncodeToString(digest.Sum(nil)))
 }
 
-func describeOperation(operation op.Operation) string {
+// countCodes returns the number of results for the name of each code.
+func countCodes(results []admin.Result) map[string]int {
+	counts := map[string]int{}
+	for _, result := range results {
+		counts[result.Code.String()]++
+	}
+	return counts
+}
+
+func describeOperation(operation op.Operation) json.RawMessage {
 	encoded, _ := json.Marshal(operation) // No field of a valid operation can fail to encode.
-	return string(encoded)
+	return encoded
 }
 
 // executeWrites returns a final result for every write, or a retryable failure.

@@ -20,7 +20,7 @@ const (
 var ErrStalled = errors.New("the log cannot be written, because nothing reads the standard error of the process")
 
 // Writer is an io.Writer whose Write normally returns once the line is written. While the output
-// is stalled, lines wait in memory. CheckOutput and Flush accept a nil receiver.
+// is stalled, lines wait in memory. The other methods accept a nil receiver.
 type Writer struct {
 	output io.Writer
 
@@ -86,6 +86,19 @@ func (w *Writer) CheckOutput() error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.isStalled {
+		return ErrStalled
+	}
+	return nil
+}
+
+// CheckCapacity returns ErrStalled once half of the memory for waiting lines is used, and so before any is dropped.
+func (w *Writer) CheckCapacity() error {
+	if w == nil {
+		return nil
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if len(w.pending) >= maxPendingSize/2 {
 		return ErrStalled
 	}
 	return nil

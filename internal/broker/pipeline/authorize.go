@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"slices"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/config/auth"
@@ -97,35 +98,46 @@ func (p *proposal) authorizeRequest(request *op.Request) *protocol.Error {
 
 func (p *proposal) authorizePrivilegedRequest(request *op.Request) *protocol.Error {
 	owner, presented, name := p.pipeline, p.decodedBatch.credential, request.Operation.Definition().Name
-	// The routes of both roles store their outcomes.
-	_, isDecision := request.Operation.(*op.DecideWrite)
-	switch role := owner.findRequiredRole(request.Operation); {
-	case role == "":
+	switch roles := owner.listPermittedRoles(request.Operation); {
+	case len(roles) == 0:
 		request.Operator = ""
 	case presented == nil:
-		return protocol.Errorf(protocol.CodeForbidden, "operation %s needs an admin token with role %s", name, role)
+		return protocol.Errorf(protocol.CodeForbidden, "operation %s needs an admin token with one of the roles %v", name, roles)
 	case presented.failure != nil:
 		// The sender has accepted the token, so it has just expired or this broker's admin keys
 		// differ. A final refusal would deny the effect of an earlier attempt.
 		return protocol.Errorf(protocol.CodeUnavailable, "broker %d does not accept the admin token: %s", owner.BrokerID, presented.failure.Message)
-	case !presented.claims.HasRole(role) && (!isDecision || !presented.claims.HasRole(auth.RoleOperator)):
-		return protocol.Errorf(protocol.CodeForbidden, "operation %s needs role %s, but the token of %q has %v", name, role, presented.claims.Subject, presented.claims.Roles)
+	case !slices.ContainsFunc(roles, presented.claims.HasRole):
+		return protocol.Errorf(protocol.CodeForbidden, "operation %s needs one of the roles %v, but the token of %q has %v",
+			name, roles, presented.claims.Subject, presented.claims.Roles)
 	default:
 		request.Operator = presented.claims.Subject
 	}
 	return nil
 }
 
-// findRequiredRole returns the role that operation needs, or "" if brokers request it by themselves.
-func (p *Pipeline) findRequiredRole(operation op.Operation) auth.Role {
+var (
+	billingRoles  = []auth.Role{auth.RoleBilling}
+	operatorRoles = []auth.Role{auth.RoleOperator}
+	freezeRoles   = []auth.Role{auth.RoleFreeze, auth.RoleBilling}
+	// decisionRoles have routes that store their outcomes.
+	decisionRoles = []auth.Role{auth.RoleBilling, auth.RoleOperator}
+)
+
+// listPermittedRoles returns the roles of which operation needs one, or none if brokers request it by themselves.
+func (p *Pipeline) listPermittedRoles(operation op.Operation) []auth.Role {
 	switch operation := operation.(type) {
 	case *op.Deliver, *op.GetMetadata, *op.GetAccount, *op.GetEntryCount, *op.GetWriteOutcome:
-		return ""
+		return nil
 	case *op.SetMetadata:
 		if p.Settings.IsOwnRecord(operation.Record) {
-			return ""
+			return nil
 		}
-		return auth.RoleOperator
+		return operatorRoles
+	case *op.DecideWrite:
+		return decisionRoles
+	case *op.SetFrozen:
+		return freezeRoles
 	}
-	return auth.RoleBilling
+	return billingRoles
 }

@@ -12,27 +12,34 @@ import (
 // MaxSubjectLength is the limit on the subject of a token, in bytes.
 const MaxSubjectLength = 255
 
-// Role is a set of admin permissions. No role includes another's writes.
+// Role is a set of admin permissions.
 type Role string
 
 // The admin roles.
 const (
 	// RoleSupport reads accounts.
 	RoleSupport Role = "support"
+	// RoleFreeze reads and freezes accounts, and moves no money.
+	RoleFreeze Role = "freeze"
 	// RoleBilling moves money into and out of accounts.
 	RoleBilling Role = "billing"
 	// RoleOperator changes the cluster and its settings.
 	RoleOperator Role = "operator"
 	// RoleBackup reads the feed, and nothing else.
 	RoleBackup Role = "backup"
+	// RoleEvents reads the events, and nothing else.
+	RoleEvents Role = "events"
 )
+
+// Roles lists every role.
+var Roles = []Role{RoleSupport, RoleFreeze, RoleBilling, RoleOperator, RoleBackup, RoleEvents}
 
 // ParseRole returns the role with the given name.
 func ParseRole(name string) (Role, error) {
-	if role := Role(name); role == RoleSupport || role == RoleBilling || role == RoleOperator || role == RoleBackup {
-		return role, nil
+	if slices.Contains(Roles, Role(name)) {
+		return Role(name), nil
 	}
-	return "", fmt.Errorf("role %q is not support, billing, operator or backup", name)
+	return "", fmt.Errorf("role %q is not one of %v", name, Roles)
 }
 
 // Claims are the contents of a token. Subject names the viewer's account, or the

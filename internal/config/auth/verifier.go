@@ -91,6 +91,22 @@ func (v *Verifier) VerifyToken(token string) (*Claims, *protocol.Error) {
 	}
 }
 
+// FindExpiredSubject returns the subject of token if its expiry is the only cause of refusal, which VerifyToken has
+// returned for it. Otherwise it returns "", since anybody may have written the subject.
+func (v *Verifier) FindExpiredSubject(token string, refusal *protocol.Error) string {
+	if refusal.Reason != protocol.CodeLoginExpired {
+		return ""
+	}
+	var claims Claims
+	content, err := v.parseToken(token)
+	if errors.Is(err, jwt.ErrTokenInvalidIssuer) || errors.Is(err, jwt.ErrTokenInvalidAudience) ||
+		errors.Is(err, jwt.ErrTokenRequiredClaimMissing) || err != nil && !errors.Is(err, jwt.ErrTokenExpired) ||
+		v.readClaims(content, &claims) != nil {
+		return ""
+	}
+	return claims.Subject
+}
+
 // parseToken refuses a signature only with keys that are more recent than the call. The
 // issuer may have just added the key, or replaced another under the same ID.
 func (v *Verifier) parseToken(token string) (jwt.MapClaims, error) {
