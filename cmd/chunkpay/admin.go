@@ -15,7 +15,7 @@ import (
 // configureAdminCommand adds --admin-token and --json to command, and makes it
 // call run with a client of the admin API.
 func configureAdminCommand(command *cobra.Command, run func(client *adminclient.Client, arguments []string) error) *cobra.Command {
-	token := command.Flags().String("admin-token", "", "token for the admin API (default: signed with the cluster's admin key)")
+	token := command.Flags().String("admin-token", "", "token for the admin API (default: signed with the cluster's admin key or, without that, from your login)")
 	addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		settings, err := loadCluster(command)

@@ -93,6 +93,7 @@ type broker struct {
 	router        *router.Router
 	control       *control.Service
 	adminVerifier *auth.Verifier
+	exchanger     *auth.Exchanger
 	settler       *settlement.Settler
 	tracker       *tracker.Service
 	fitness       *fitness.Monitor
@@ -150,6 +151,13 @@ func Run(ctx context.Context, options Options) error {
 	listen := net.Listen
 	if options.Network != nil {
 		listen, b.network.Dialer = options.Network.Listen, options.Network
+	}
+	following, stopFollowing := context.WithCancel(ctx)
+	defer stopFollowing()
+	if b.exchanger, err = b.cluster.LoadStaffExchanger(following); err != nil {
+		return err
+	} else if b.exchanger != nil {
+		b.exchanger.Provider.ReadClock = b.readTokenClock
 	}
 	if options.ObserveShards != nil {
 		options.ObserveShards(b.shards)
@@ -277,8 +285,8 @@ func (b *broker) newControlPlane(dataDirectory string, reportRouter *router.Rout
 	registry := b.newRegistry()
 	registry.MustRegister(b.tracker.Collectors()...)
 	return adminserver.New(adminserver.Options{
-		Cluster: b.cluster, BrokerID: b.id, Router: b.router, Verifier: b.adminVerifier, Backend: backend,
-		Logger: b.logger, LogOutput: b.logOutput,
+		Cluster: b.cluster, BrokerID: b.id, Router: b.router, Verifier: b.adminVerifier, Exchanger: b.exchanger,
+		Backend: backend, Logger: b.logger, LogOutput: b.logOutput,
 		Metrics: &utilization.Gatherer{Processes: registry, CoreCount: availableCoreCount, DataDirectory: dataDirectory},
 	})
 }

@@ -50,6 +50,7 @@ type Cluster struct {
 
 	Payments    Payments        `toml:"payments"`
 	Login       Login           `toml:"login"`
+	Staff       *Staff          `toml:"staff,omitempty"`
 	Origin      Origin          `toml:"origin"`
 	Broker      BrokerSettings  `toml:"broker"`
 	Gateway     GatewaySettings `toml:"gateway"`

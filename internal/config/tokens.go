@@ -23,17 +23,18 @@ const (
 // set is a URL, it is refreshed until ctx ends.
 func (c *Cluster) LoadLoginVerifier(ctx context.Context) (*auth.Verifier, error) {
 	rules := auth.Rules{Issuer: c.Login.Issuer, Audience: c.Login.Audience, SubjectClaim: c.Login.SubjectClaim, TitlesClaim: c.Login.TitlesClaim}
-	if strings.HasPrefix(c.Login.JWKS, "https://") {
-		return auth.NewVerifier(auth.FollowKeySet(ctx, http.DefaultClient, c.Login.JWKS), rules), nil
-	}
-	if localpath.Check(c.Login.JWKS) != nil {
-		return nil, fmt.Errorf("login.jwks is %q, expected a path or a URL that starts with https://", c.Login.JWKS)
-	}
-	return loadVerifier(c.ResolvePath(c.Login.JWKS), rules)
+	return c.loadProviderVerifier(ctx, "login.jwks", c.Login.JWKS, rules)
 }
 
-func loadVerifier(keySetPath string, rules auth.Rules) (*auth.Verifier, error) {
-	keys, err := auth.LoadKeySet(keySetPath)
+// loadProviderVerifier returns a verifier with the key set at location, which is the value of the setting settingName.
+func (c *Cluster) loadProviderVerifier(ctx context.Context, settingName, location string, rules auth.Rules) (*auth.Verifier, error) {
+	if strings.HasPrefix(location, "https://") {
+		return auth.NewVerifier(auth.FollowKeySet(ctx, http.DefaultClient, location), rules), nil
+	}
+	if localpath.Check(location) != nil {
+		return nil, fmt.Errorf("%s is %q, expected a path or a URL that starts with https://", settingName, location)
+	}
+	keys, err := auth.LoadKeySet(c.ResolvePath(location))
 	if err != nil {
 		return nil, err
 	}
@@ -43,7 +44,11 @@ func loadVerifier(keySetPath string, rules auth.Rules) (*auth.Verifier, error) {
 // LoadLoginIssuer returns an issuer of login tokens for tests and benchmarks. In
 // production, the video service issues them.
 func (c *Cluster) LoadLoginIssuer() (*auth.Issuer, error) {
-	return c.loadIssuer(keystore.LoginName, c.Login.Issuer, c.Login.Audience)
+	key, err := keystore.ReadPrivateKey[ed25519.PrivateKey](c.KeyFiles(), keystore.LoginName)
+	if err != nil {
+		return nil, err
+	}
+	return auth.NewIssuer(key, c.Login.Issuer, c.Login.Audience), nil
 }
 
 // CheckOwnLoginIssuer returns an error unless LoadLoginIssuer is the only issuer whose
@@ -66,24 +71,35 @@ func (c *Cluster) CheckOwnLoginIssuer() error {
 	return nil
 }
 
-// LoadAdminVerifier returns the verifier of admin tokens.
+// LoadAdminVerifier returns the verifier of admin tokens. It trusts the staff key only with a [staff] table.
 func (c *Cluster) LoadAdminVerifier() (*auth.Verifier, error) {
-	return loadVerifier(c.KeyFiles().ResolvePath(keystore.AdminKeySetName), auth.Rules{Issuer: c.ID, Audience: adminAudience, OtherAudiences: []string{restoredAdminAudience}})
+	keys, err := auth.LoadKeySet(c.KeyFiles().ResolvePath(keystore.AdminKeySetName))
+	if err != nil {
+		return nil, err
+	}
+	if c.Staff != nil {
+		staffKey, err := c.FollowStaffKey()
+		if err != nil {
+			return nil, err
+		}
+		keys = auth.AddKey(keys, staffKey.Get)
+	}
+	return auth.NewVerifier(keys, auth.Rules{Issuer: c.ID, Audience: adminAudience, OtherAudiences: []string{restoredAdminAudience}}), nil
 }
 
 // LoadAdminIssuer returns the issuer of admin tokens. They name c.Restore, and only the brokers of that restore accept them.
 func (c *Cluster) LoadAdminIssuer() (*auth.Issuer, error) {
-	issuer, err := c.loadIssuer(keystore.AdminName, c.ID, adminAudience)
-	if err == nil && c.Restore != (Restore{}) {
-		issuer.Restore = c.Restore.String()
-	}
-	return issuer, err
-}
-
-func (c *Cluster) loadIssuer(keyName, issuer, audience string) (*auth.Issuer, error) {
-	key, err := keystore.ReadPrivateKey[ed25519.PrivateKey](c.KeyFiles(), keyName)
+	key, err := keystore.ReadPrivateKey[ed25519.PrivateKey](c.KeyFiles(), keystore.AdminName)
 	if err != nil {
 		return nil, err
 	}
-	return auth.NewIssuer(key, issuer, audience), nil
+	return c.newAdminIssuer(key), nil
+}
+
+func (c *Cluster) newAdminIssuer(key ed25519.PrivateKey) *auth.Issuer {
+	issuer := auth.NewIssuer(key, c.ID, adminAudience)
+	if c.Restore != (Restore{}) {
+		issuer.Restore = c.Restore.String()
+	}
+	return issuer
 }

@@ -27,6 +27,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/novellastream/chunkpay/internal/admin"
+	"github.com/novellastream/chunkpay/internal/admin/stafflogin"
 	"github.com/novellastream/chunkpay/internal/base/resolve"
 	"github.com/novellastream/chunkpay/internal/base/retry"
 	"github.com/novellastream/chunkpay/internal/config"
@@ -67,9 +68,11 @@ type Client struct {
 	restore    config.Restore
 	// directory has the configuration file.
 	directory string
-	getToken  func() (string, error)
-	probeTLS  *tls.Config
-	http      *http.Client
+	// Exactly one of getToken and staff is nil.
+	getToken func() (string, error)
+	staff    *staffSession
+	probeTLS *tls.Config
+	http     *http.Client
 	// preferred is the index of the address that answered last.
 	preferred    atomic.Int64
 	hasConnected atomic.Bool
@@ -77,16 +80,22 @@ type Client struct {
 
 // New returns a Client for the brokers of cluster. If token is empty, it
 // signs one with all roles, for the local user, with the cluster's admin key.
+// If UsesStaffLogin, it uses the user's stored login instead.
 func New(cluster *config.Cluster, token string) (*Client, error) {
 	tlsConfig, err := cluster.LoadAdminTLS()
 	if err != nil {
 		return nil, err
 	}
-	getToken := func() (string, error) { return token, nil }
-	if token == "" {
+	var getToken func() (string, error)
+	var staff *staffSession
+	switch {
+	case token != "":
+		getToken, err = func() (string, error) { return token, nil }, checkTokenRestore(cluster, token)
+	case UsesStaffLogin(cluster):
+		staff = &staffSession{cluster: cluster}
+		_, err = stafflogin.LoadToken(cluster)
+	default:
 		getToken, err = newLocalTokenSource(cluster)
-	} else {
-		err = checkTokenRestore(cluster, token)
 	}
 	if err != nil {
 		return nil, err
@@ -100,7 +109,7 @@ func New(cluster *config.Cluster, token string) (*Client, error) {
 			DisableKeepAlives: true,
 		},
 	}}
-	client.shardCount = cluster.ShardCount
+	client.shardCount, client.staff = cluster.ShardCount, staff
 	for _, broker := range cluster.Brokers {
 		client.addresses = append(client.addresses, broker.AdminAddress)
 	}
@@ -132,15 +141,19 @@ func newLocalTokenSource(cluster *config.Cluster) (func() (string, error), error
 }
 
 func (c *Client) buildRequest(ctx context.Context, method, target string, body io.Reader) (*http.Request, error) {
-	token, err := c.getToken()
+	request, err := http.NewRequestWithContext(ctx, method, target, body)
 	if err != nil {
 		return nil, err
 	}
-	request, err := http.NewRequestWithContext(ctx, method, target, body)
-	if err == nil {
-		request.Header.Set("Authorization", "Bearer "+token)
-		request.Header.Set(admin.HeaderShardCount, strconv.Itoa(int(c.shardCount)))
+	var token string
+	if c.staff != nil {
+		token, err = c.staff.getToken(ctx, c, request.URL.Host)
+	} else {
+		token, err = c.getToken()
 	}
+	request.Header.Set("Authorization", "Bearer "+token)
+	request.Header.Set(admin.HeaderShardCount, strconv.Itoa(int(c.shardCount)))
+	request.Header.Set(admin.HeaderRestore, c.restore.String())
 	return request, err
 }
 
@@ -314,7 +327,9 @@ func (c *Client) send(ctx context.Context, method, target, callID string, body [
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeout+time.Duration(len(body))*time.Second/minBodyRate)
 	defer cancel()
 	request, err := c.buildRequest(ctx, method, target, bytes.NewReader(body))
-	if err != nil {
+	if exchangeFailure, isExchange := errors.AsType[*protocol.Error](err); isExchange {
+		return false, exchangeFailure
+	} else if err != nil {
 		return false, protocol.Errorf(protocol.CodeInvalidArgument, "%v", err)
 	}
 	go c.watchBroker(ctx, request.URL.Host, cancel)

@@ -3,18 +3,16 @@ package adminserver
 import (
 	"net/http"
 
+	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// restoreHeader is in every response. In a restored cluster, the backup and the commands of release 0.5.0 take no
-// response without it, and they keep running while the brokers are upgraded.
-const restoreHeader = "Chunkpay-Restore"
-
-// serveRequest serves every route.
+// serveRequest serves every route. In a restored cluster, the backup and the commands of release 0.5.0 take no
+// response without admin.HeaderRestore, and they keep running while the brokers are upgraded.
 func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
-	writer.Header().Set(restoreHeader, s.options.Cluster.Restore.String())
+	writer.Header().Set(admin.HeaderRestore, s.options.Cluster.Restore.String())
 	keepAccountEscaped(request.URL)
 	s.mux.ServeHTTP(writer, request)
 }

@@ -68,10 +68,12 @@ type Options struct {
 	Router Router
 	// Verifier checks admin tokens.
 	Verifier *auth.Verifier
-	Backend  Backend
-	Metrics  prometheus.Gatherer
-	BrokerID uint16
-	Logger   *slog.Logger
+	// Exchanger is nil without a [staff] table.
+	Exchanger *auth.Exchanger
+	Backend   Backend
+	Metrics   prometheus.Gatherer
+	BrokerID  uint16
+	Logger    *slog.Logger
 	// LogOutput is the output of Logger, and receives the audit records. If it is nil, Logger does, and must block
 	// until a record is written.
 	LogOutput *logwriter.Writer
@@ -142,6 +144,7 @@ func New(options Options) (*Server, error) {
 	for _, next := range s.listRoutes() {
 		s.addRoute(next.pattern, next.roles, s.newJSONResponder(next.handle))
 	}
+	s.addAuditedRoute("POST "+admin.PathTokens, s.exchangeToken)
 	s.addAuditedRoute("/", s.refuseUnknownRoute)
 	s.addFeed()
 	s.addMonitoring()

@@ -50,6 +50,8 @@ type Claims struct {
 	Titles []string `json:"titles,omitzero"`
 	// Roles lists the roles of an admin token.
 	Roles []Role `json:"roles,omitempty"`
+	// Groups lists the groups in a token of the staff's identity provider.
+	Groups []string `json:"-"`
 	// Restore is the cluster's last restore when an admin token was issued, as GENERATION-ID, or empty.
 	Restore string `json:"restore,omitempty"`
 }

@@ -31,6 +31,10 @@ func NewIssuer(key ed25519.PrivateKey, issuer, audience string) *Issuer {
 // IssueToken returns a token for subject that expires after lifetime. It takes
 // Titles and Roles from claims.
 func (i *Issuer) IssueToken(subject string, lifetime time.Duration, claims Claims) (string, error) {
+	return i.issueTokenAt(time.Now(), subject, lifetime, claims)
+}
+
+func (i *Issuer) issueTokenAt(now time.Time, subject string, lifetime time.Duration, claims Claims) (string, error) {
 	if err := ValidateSubject(subject); err != nil {
 		return "", err
 	}
@@ -42,7 +46,7 @@ func (i *Issuer) IssueToken(subject string, lifetime time.Duration, claims Claim
 	}
 	claims.RegisteredClaims = jwt.RegisteredClaims{
 		Issuer: i.issuer, Audience: jwt.ClaimStrings{i.audience}, Subject: subject,
-		IssuedAt: jwt.NewNumericDate(time.Now()), ExpiresAt: jwt.NewNumericDate(time.Now().Add(lifetime)),
+		IssuedAt: jwt.NewNumericDate(now), ExpiresAt: jwt.NewNumericDate(now.Add(lifetime)),
 	}
 	claims.Restore = i.Restore
 	return i.signClaims(&claims)

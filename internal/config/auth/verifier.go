@@ -24,6 +24,10 @@ type Rules struct {
 	Issuer, Audience string
 	// OtherAudiences are accepted like Audience.
 	OtherAudiences []string
+	// RefusedAudience, unless it is empty, refuses a token that names it, whichever other audiences the token has.
+	RefusedAudience string
+	// GroupsClaim, unless it is empty, names the claim that lists the subject's groups.
+	GroupsClaim string
 	// SubjectClaim names the claim that identifies the account. The default is "sub".
 	SubjectClaim string
 	// TitlesClaim names the claim that lists the allowed titles; a token without it
@@ -121,6 +125,10 @@ func (v *Verifier) parseToken(token string) (jwt.MapClaims, error) {
 }
 
 func (v *Verifier) readClaims(content jwt.MapClaims, claims *Claims) error {
+	audiences, _ := content.GetAudience() // The parser has checked the claim.
+	if v.rules.RefusedAudience != "" && slices.Contains(audiences, v.rules.RefusedAudience) {
+		return fmt.Errorf("token has the audience %q, so it is a viewer's", v.rules.RefusedAudience)
+	}
 	subjectClaim := cmp.Or(v.rules.SubjectClaim, "sub")
 	claims.Subject, _ = content[subjectClaim].(string)
 	if err := ValidateSubject(claims.Subject); err != nil {
@@ -129,6 +137,9 @@ func (v *Verifier) readClaims(content jwt.MapClaims, claims *Claims) error {
 	// The JSON decoder turns all invalid text into this character, so two subjects could share an account.
 	if strings.ContainsRune(claims.Subject, utf8.RuneError) {
 		return fmt.Errorf("claim %q is not valid Unicode", subjectClaim)
+	}
+	if v.rules.GroupsClaim != "" {
+		return readGroups(content, v.rules.GroupsClaim, claims)
 	}
 	// Issuers use this name for their own purposes. A value of another form grants no role.
 	roleNames, _ := readList(content["roles"])
@@ -148,6 +159,21 @@ func (v *Verifier) readClaims(content jwt.MapClaims, claims *Claims) error {
 	}
 	if claims.Titles == nil && v.rules.TitlesClaim != "" {
 		claims.Titles = []string{}
+	}
+	return nil
+}
+
+// readGroups takes a string for the name of one group. Whoever can create a group could otherwise
+// put a comma and the name of another group in its name.
+func readGroups(content jwt.MapClaims, claimName string, claims *Claims) (err error) {
+	switch value := content[claimName].(type) {
+	case nil:
+	case string:
+		claims.Groups = []string{value}
+	default:
+		if claims.Groups, err = readList(value); err != nil {
+			return fmt.Errorf("claim %q: %w", claimName, err)
+		}
 	}
 	return nil
 }

@@ -41,13 +41,13 @@ func listPatterns(cluster *config.Cluster, node config.Identity) []string {
 	ownKey := "keys/" + node.String()
 	switch node.Role {
 	case config.RoleBroker:
+		if cluster.Staff != nil {
+			patterns = append(appendLocalFiles(patterns, cluster.Staff.JWKS), "keys/"+keystore.StaffName+".key")
+		}
 		return append(patterns, ownKey+".key", ownKey+".crt", "keys/ledger-*.key", "keys/account.key", "keys/admin.jwks")
 	case config.RoleGateway:
-		for _, name := range append([]string{cluster.Login.JWKS, cluster.Gateway.NetworkList}, cluster.Gateway.NetworkDatabases...) {
-			if filepath.IsLocal(name) && !strings.HasPrefix(name, "https://") {
-				patterns = append(patterns, path.Clean(filepath.ToSlash(name)))
-			}
-		}
+		patterns = appendLocalFiles(patterns, cluster.Login.JWKS, cluster.Gateway.NetworkList)
+		patterns = appendLocalFiles(patterns, cluster.Gateway.NetworkDatabases...)
 		return append(patterns, ownKey+".key", ownKey+".crt", "keys/public.key", "keys/public.crt", "keys/account.key", "keys/ticket.key")
 	case config.RoleOrigin:
 		return append(patterns, "keys/publisher.pub", entitlementKeyPattern)
@@ -60,8 +60,20 @@ func listPatterns(cluster *config.Cluster, node config.Identity) []string {
 	return patterns
 }
 
+// appendLocalFiles appends those of locations that are paths in the cluster directory.
+func appendLocalFiles(patterns []string, locations ...string) []string {
+	for _, name := range locations {
+		if filepath.IsLocal(name) && !strings.HasPrefix(name, "https://") {
+			patterns = append(patterns, path.Clean(filepath.ToSlash(name)))
+		}
+	}
+	return patterns
+}
+
 // privilegedPatterns matches the keys that can create credit, logins, titles or nodes.
-var privilegedPatterns = []string{"ledger-*.key*", "broker-*.key*", "ca.key", "ca-next.key", "admin*.key", "login.key", "publisher.key", "seal.key"}
+var privilegedPatterns = []string{
+	"ledger-*.key*", "broker-*.key*", "ca.key", "ca-next.key", "admin*.key", "staff*.key", "login.key", "publisher.key", "seal.key",
+}
 
 // listPrivilegedKeys returns the privileged keys in a cluster directory that this process can read.
 func listPrivilegedKeys(directory string) (names []string) {

@@ -25,7 +25,11 @@ const sealedDigestName = "uploaded-keys.sha256"
 func listSealedPaths(cluster *config.Cluster) []string {
 	files := os.DirFS(cluster.Directory)
 	var paths []string
-	for _, pattern := range append(listPatterns(cluster, config.Identity{Role: config.RoleGateway}), keystore.DirectoryName+"/[^.]*") {
+	patterns := append(listPatterns(cluster, config.Identity{Role: config.RoleGateway}), keystore.DirectoryName+"/[^.]*")
+	if cluster.Staff != nil {
+		patterns = appendLocalFiles(patterns, cluster.Staff.JWKS)
+	}
+	for _, pattern := range patterns {
 		matches, _ := fs.Glob(files, pattern) // An invalid pattern matches nothing.
 		paths = append(paths, matches...)
 	}
