@@ -61,10 +61,11 @@ func newFreezeCommand() *cobra.Command {
 		Use:     "freeze ACCOUNT",
 		GroupID: groupMoney,
 		Short:   "Stop an account's opens and spends, and remove it from swarms; its open chains stay redeemable",
-		Example: "  chunkpay freeze alice\n  chunkpay freeze alice --undo",
+		Example: "  chunkpay freeze alice --reason \"ticket 4711: card reported stolen\"\n  chunkpay freeze alice --undo",
 		Args:    cobra.ExactArgs(1),
 	}
 	undo := command.Flags().Bool("undo", false, "unfreeze the account")
+	reason := command.Flags().String("reason", "", "why; the staff see it in freezes, statements and events, and the account's owner does not")
 	addByIDFlag(command)
 	checkAccount := addCreateFlag(command)
 	return configureAdminCommand(command, func(client *adminclient.Client, arguments []string) error {
@@ -72,7 +73,8 @@ func newFreezeCommand() *cobra.Command {
 		if err := checkAccount(client, account.Text); err != nil && !isSuspect(command.Context(), client, account) {
 			return err
 		}
-		return writeItem(command, client, admin.Freeze{Account: account.Text, Frozen: !*undo, ByID: account.IsID}, func(admin.Result) string {
+		freeze := admin.Freeze{Account: account.Text, Frozen: !*undo, ByID: account.IsID, Reason: *reason}
+		return writeItem(command, client, freeze, func(admin.Result) string {
 			if *undo {
 				return arguments[0] + " is not frozen."
 			}

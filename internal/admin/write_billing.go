@@ -126,9 +126,11 @@ type Freeze struct {
 	Frozen  bool   `json:"frozen"`
 	// ByID makes Account an account ID in hexadecimal, as in a Suspect.
 	ByID bool `json:"by_id,omitempty"`
+	// Reason is free text for the staff.
+	Reason string `json:"reason,omitempty"`
 }
 
-var freezeRoute = defineWriteRoute[Freeze]("/v1/freezes", auth.RoleFreeze, auth.RoleBilling)
+var freezeRoute = defineWriteRoute[Freeze](PathFreezes, auth.RoleFreeze, auth.RoleBilling)
 
 // Route implements Write.
 func (Freeze) Route() *WriteRoute { return freezeRoute }
@@ -138,10 +140,11 @@ func (f Freeze) Subject() string { return f.Account }
 
 // Validate implements Write.
 func (f Freeze) Validate() error {
+	accountErr := ValidateAccount(f.Account)
 	if f.ByID {
-		return new(payword.AccountID).UnmarshalText([]byte(f.Account))
+		accountErr = new(payword.AccountID).UnmarshalText([]byte(f.Account))
 	}
-	return ValidateAccount(f.Account)
+	return errors.Join(accountErr, validateOptionalReason(f.Reason))
 }
 
 // BuildOperation implements Write.
@@ -149,5 +152,5 @@ func (f Freeze) BuildOperation(account payword.AccountID) (op.Operation, op.Note
 	if f.ByID {
 		_ = account.UnmarshalText([]byte(f.Account)) // Validate has checked it.
 	}
-	return &op.SetFrozen{Account: account, Frozen: f.Frozen}, op.Note{}
+	return &op.SetFrozen{Account: account, Frozen: f.Frozen}, op.Note{Reason: f.Reason}
 }

@@ -162,6 +162,7 @@ func (s *Shard) setFrozen(freeze *op.SetFrozen, result *Result) protocol.Code {
 	if freeze.Frozen {
 		row.value.flags |= flagFrozen
 	}
+	s.emitFreeze(freeze)
 	result.Balance = s.readBalance(&row.value)
 	return protocol.CodeOK
 }

@@ -6,8 +6,29 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 )
+
+// EventFrozen and EventUnfrozen change no balance. They exist from op.Version5.
+const (
+	EventFrozen   EventKind = "frozen"
+	EventUnfrozen EventKind = "unfrozen"
+)
+
+// emitFreeze passes the reason on as the note of an event, so that it is in no snapshot of the ledger, and an
+// erasure reaches it. An archive finds each note by its event's reference, for which the write's ID stands in.
+func (s *Shard) emitFreeze(freeze *op.SetFrozen) {
+	if s.version < op.Version5 {
+		return
+	}
+	event := Event{Kind: EventUnfrozen, Account: freeze.Account, Operator: s.operator, Note: s.text}
+	if freeze.Frozen {
+		event.Kind = EventFrozen
+	}
+	event.Reference = buildRefusalKey(s.writeID.Group, s.writeID.Index)
+	s.emitAccountEvent(event)
+}
 
 // frozenIndex holds the IDs of the accounts with flagFrozen. It is derived from the
 // accounts, so it is in neither a snapshot nor the state hash.

@@ -33,14 +33,19 @@ func checkItems[Item any](items []Item, validate func(Item) error) *protocol.Err
 func (s *Server) handleBalances(request *http.Request, record *auditRecord) (any, *protocol.Error) {
 	var subjects admin.ItemList[string]
 	failure := httpjson.ReadStrictBody(request, admin.MaxBodySize, &subjects)
-	if failure = cmp.Or(failure, checkItems(subjects.Items, admin.ValidateAccount)); failure != nil {
+	if failure != nil {
 		return nil, failure
 	}
-	requests := make([]router.Request, len(subjects.Items))
-	accounts := make([]payword.AccountID, len(subjects.Items))
-	for index, subject := range subjects.Items {
-		account := payword.DeriveAccountID(s.accountKey, subject)
-		accounts[index] = account
+	format, accounts := request.URL.Query().Get("format"), []payword.AccountID{}
+	if failure := checkItems(subjects.Items, func(text string) error {
+		_, account, err := s.decodeAccount(text, format)
+		accounts = append(accounts, account)
+		return err
+	}); failure != nil {
+		return nil, failure
+	}
+	requests := make([]router.Request, len(accounts))
+	for index, account := range accounts {
 		requests[index] = router.Request{Shard: account.Shard(s.options.Cluster.ShardCount), Account: account, Message: &protocol.GetBalance{}}
 	}
 	record.addAccounts(accounts)
@@ -69,23 +74,32 @@ func (s *Server) parseAccount(request *http.Request) (payword.AccountID, *protoc
 // parseNamedAccount also returns the name of the account, unless the path has its ID.
 func (s *Server) parseNamedAccount(request *http.Request) (name string, id payword.AccountID, failure *protocol.Error) {
 	text, err := url.PathUnescape(request.PathValue("account"))
-	switch format := cmp.Or(request.URL.Query().Get("format"), "name"); format {
-	case "name":
+	if err == nil {
+		name, id, err = s.decodeAccount(text, request.URL.Query().Get("format"))
+	}
+	if err != nil {
+		return "", id, protocol.Errorf(protocol.CodeInvalidArgument, "%v", err)
+	}
+	return name, id, nil
+}
+
+// decodeAccount returns the account that text names in format, and its name unless text is an ID.
+func (s *Server) decodeAccount(text, format string) (name string, id payword.AccountID, err error) {
+	switch format {
+	case "", "name":
 		name = text
 	case "hex":
 		var decoded []byte
 		decoded, err = hex.DecodeString(text)
 		name = string(decoded)
 	case "id":
-		if err := id.UnmarshalText([]byte(text)); err != nil {
-			return "", id, protocol.Errorf(protocol.CodeInvalidArgument, "%v", err)
-		}
-		return "", id, nil
+		err = id.UnmarshalText([]byte(text))
+		return "", id, err
 	default:
 		err = fmt.Errorf("format is %.80q, expected name, hex or id", format)
 	}
 	if err := cmp.Or(err, admin.ValidateAccount(name)); err != nil {
-		return "", id, protocol.Errorf(protocol.CodeInvalidArgument, "%v", err)
+		return "", id, err
 	}
 	return name, payword.DeriveAccountID(s.accountKey, name), nil
 }

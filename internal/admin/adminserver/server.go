@@ -38,6 +38,7 @@ const (
 type Backend interface {
 	BillingBackend
 	FeedBackend
+	SupportBackend
 	// ReadClock returns the time on which the brokers agree or, without one, a time that fits the ledger's date.
 	ReadClock() time.Time
 	// WaitForTime fails if the broker has only its own clock, without an agreement or a ledger's date.
@@ -118,6 +119,7 @@ func (s *Server) listRoutes() []route {
 		{"GET " + admin.PathAccounts + "{account}/escrow", accountReaders, s.handleEscrow},
 		{"GET " + admin.PathAccounts + "{account}/statement", accountReaders, s.handleStatement},
 		{"GET " + admin.PathAccounts + "{account}/history", accountReaders, s.handleHistory},
+		{"GET " + admin.PathFreezes, accountReaders, s.handleListFreezes},
 		{"GET " + admin.PathSavings, []auth.Role{auth.RoleBilling, auth.RoleOperator}, s.handleSavings},
 		{"GET " + admin.PathSuspects, anyRole, s.handleSuspects},
 		{"POST " + admin.PathBalances, accountReaders, s.handleBalances},

@@ -151,7 +151,7 @@ type Day struct {
 	ClosingTotal int64 `json:"closing_total"`
 }
 
-// Movement is one deposit, spend or adjustment.
+// Movement is one deposit, spend, adjustment or freeze.
 type Movement struct {
 	Time  time.Time        `json:"time"`
 	Kind  ledger.EventKind `json:"kind"`
@@ -268,8 +268,9 @@ func (h *AccountHistory) sumDays() (days map[string]*Totals, gaps []Gap) {
 	return days, gaps
 }
 
-// RemoveInternalDetails removes what billing wrote for colleagues, not for the account's owner.
+// RemoveInternalDetails removes what billing and support wrote for colleagues, not for the account's owner.
 func (s *Statement) RemoveInternalDetails() {
+	s.Movements = slices.DeleteFunc(s.Movements, func(movement Movement) bool { return isFreezeKind(movement.Kind) })
 	for index := range s.Movements {
 		s.Movements[index].Attribution = Attribution{Reference: s.Movements[index].Reference}
 	}
