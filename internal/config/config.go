@@ -143,21 +143,29 @@ func NewCluster() *Cluster {
 
 // Load reads and validates the configuration in directory.
 func Load(directory string) (*Cluster, error) {
+	text, err := os.ReadFile(filepath.Join(directory, FileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("no cluster in %s (run `chunkpay init` or `chunkpay up`, or pass --dir): %w", directory, fs.ErrNotExist)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return decodeCluster(directory, text)
+}
+
+// decodeCluster validates text, the content of the configuration file in directory.
+func decodeCluster(directory string, text []byte) (*Cluster, error) {
 	cluster := NewCluster()
 	var err error
 	if cluster.Directory, err = filepath.Abs(directory); err != nil {
 		return nil, err
 	}
-	path := cluster.ResolvePath(FileName)
-	metadata, err := toml.DecodeFile(path, cluster)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("no cluster in %s (run `chunkpay init` or `chunkpay up`, or pass --dir): %w", directory, fs.ErrNotExist)
-	}
+	metadata, err := toml.Decode(string(text), cluster)
 	if err == nil {
 		err = cluster.validate(metadata.Undecoded())
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s: %w", cluster.ResolvePath(FileName), err)
 	}
 	return cluster, nil
 }

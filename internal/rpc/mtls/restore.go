@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/base/reload"
 	"github.com/novellastream/chunkpay/internal/config"
 )
 
@@ -34,7 +33,7 @@ func (e *OtherRestoreError) Error() string {
 // again in getForDial, because a connection that is dialed with an outdated restore fails with its requests a second later.
 func followRestore(cluster *config.Cluster, identity config.Identity) (get, getForDial func() config.Restore) {
 	if identity.Role == config.RoleGateway {
-		current, err := reload.New(func() (*config.Cluster, error) { return config.Load(cluster.Directory) })
+		current, err := cluster.Follow()
 		if err == nil {
 			return func() config.Restore { return current.Peek().Restore }, func() config.Restore { return current.PeekAfterLoad(dialLoadTimeout).Restore }
 		}

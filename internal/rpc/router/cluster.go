@@ -74,7 +74,7 @@ func FollowConfiguration(cluster *config.Cluster, identity config.Identity) *rel
 	if identity.Role != config.RoleGateway {
 		return nil
 	}
-	current, _ := reload.New(func() (*config.Cluster, error) { return config.Load(cluster.Directory) }) // It is nil after an error.
+	current, _ := cluster.Follow() // It is nil after an error.
 	return current
 }
 
