@@ -45,8 +45,11 @@ func (e Delayed) apply(s Schedule, now time.Time) Schedule {
 // and its player now waits for new pairs. So the pause ends.
 type PairsLost struct{}
 
-func (PairsLost) apply(s Schedule, _ time.Time) Schedule {
-	s.pairsNotBefore = time.Time{}
+// The work that the pause has deferred is due now. An earlier time would count the pause as the service's latency.
+func (PairsLost) apply(s Schedule, now time.Time) Schedule {
+	if s.pairsNotBefore.After(now) {
+		s.pairsNotBefore = now
+	}
 	return s
 }
 

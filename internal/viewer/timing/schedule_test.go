@@ -142,6 +142,8 @@ func TestPairingPause(t *testing.T) {
 		{"pause follows the queue", []step{{0, Delayed{Excess: 500 * time.Millisecond}}}, query, 8, 8},
 		{"refusal pauses too", []step{{0, Delayed{Excess: 250 * time.Millisecond, IsRefusal: true}}}, query, 4, 4},
 		{"loss of all pairs ends the pause", []step{{0, Delayed{Excess: time.Hour}}, {1, PairsLost{}}}, query, 1, 1},
+		{"deferred work is due when the pause ends", []step{{0, Delayed{Excess: time.Hour}}, {9, PairsLost{}}}, query, 9, 9},
+		{"loss of all pairs starts no pause", []step{{9, PairsLost{}}}, query, 1, 1},
 		{"pause has a limit, and never shortens", []step{{0, Delayed{Excess: time.Hour}}, {1, Delayed{Excess: time.Second}}}, query, 30, 30},
 	})
 }
