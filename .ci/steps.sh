@@ -13,6 +13,7 @@ run_go_test() {
 
 install_programs() {
 	scripts/test-web.sh build
+	npm --prefix web run pretest
 
 	# The tests of the alerts and of load balancers run the real programs.
 	local packages=(prometheus haproxy caddy nginx-light libnginx-mod-stream iproute2 nftables procps curl)

@@ -23,8 +23,10 @@ export const CHROMIUM_FLAGS = [
   "--disable-quic",
   ...(process.getuid?.() === 0 ? ["--no-sandbox"] : []),
 ];
+// Each window would otherwise start a renderer for its address bar, which costs a second of CPU time.
+const WINDOW_FLAG = "--disable-features=WebUIOmniboxPopup,WebUIOmniboxAimPopup";
 const LAUNCH_OPTIONS = {
-  chrome: { args: [...CHROMIUM_FLAGS, ...LOOPBACK_FLAGS] },
+  chrome: { args: [...CHROMIUM_FLAGS, ...LOOPBACK_FLAGS, WINDOW_FLAG] },
   firefox: {
     extraPrefsFirefox: {
       "media.peerconnection.ice.loopback": true,
@@ -46,7 +48,10 @@ export function findSkipReason(browser) {
   return process.env.CI !== "true" && missing !== undefined && `${missing[0]} is not installed`;
 }
 
+export let hasLaunchedBrowser = false;
+
 export function launchBrowser(browser, options) {
+  hasLaunchedBrowser = true;
   return puppeteer.launch({
     browser,
     executablePath: findProgram(PROGRAM_NAMES[browser]),

@@ -42,7 +42,7 @@ export async function makeOnce(name, make) {
   return directory;
 }
 
-function makeSampleTitle() {
+export function makeSampleTitle() {
   const script = join(WEB_DIRECTORY, "../scripts/make-sample-title.sh");
   return makeOnce(`sample-${TITLE_SECONDS}`, (directory) => runProgram(script, [directory, TITLE_SECONDS]));
 }

@@ -84,6 +84,11 @@ export function encodeTitle(form) {
   return makeOnce(`cmaf-${form}`, (cwd) => runProgram("ffmpeg", command.flat(), { cwd }));
 }
 
+export async function encodeAllTitles() {
+  await Promise.all(Object.keys(FORMS).map(encodeTitle));
+  await Promise.all(Object.keys(PACKAGER_FLAGS).map(encodeTitle));
+}
+
 /** Publishes a title as `name`. `edits` maps the names of files to functions that change their text. */
 export async function publishTitle(cluster, name, { form = "simple", edits = {}, flags = [] } = {}) {
   const directory = await mkdtemp(join(cluster.directory, "title-"));
