@@ -9,11 +9,23 @@ servers:
 security:
 - {bearer: []}
 paths:
+  /v1/tokens:
+    post:
+      operationId: exchangeToken
+      summary: Exchange a token of the staff's identity provider, sent as the bearer token, for an admin token
+      parameters:
+      - {name: Chunkpay-Restore, in: header, schema: {type: string},
+        description: 'The last restore that the caller knows, as GENERATION-ID or `none`. A broker with another one issues no token.'}
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/StaffToken'}}}
+        default: {$ref: '#/components/responses/Failure'}
   /v1/status:
     get:
       operationId: getStatus
       summary: Describe every broker and shard
-      x-roles: [support, billing, operator]
+      x-roles: [support, freeze, billing, operator]
       responses:
         '200':
           description: Success.
@@ -33,7 +45,7 @@ paths:
     get:
       operationId: getSettings
       summary: Read the replicated settings
-      x-roles: [support, billing, operator]
+      x-roles: [support, freeze, billing, operator]
       responses:
         '200':
           description: Success.
@@ -99,7 +111,7 @@ paths:
     get:
       operationId: getAccount
       summary: Read one account
-      x-roles: [support, billing]
+      x-roles: [support, freeze, billing]
       responses:
         '200':
           description: Success.
@@ -112,7 +124,7 @@ paths:
     get:
       operationId: getEscrow
       summary: List an account's open chains
-      x-roles: [support, billing]
+      x-roles: [support, freeze, billing]
       responses:
         '200':
           description: Success.
@@ -122,7 +134,8 @@ paths:
     post:
       operationId: getBalances
       summary: Read many balances
-      x-roles: [support, billing]
+      x-roles: [support, freeze, billing]
+      parameters: [{$ref: '#/components/parameters/AccountFormat'}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: '#/components/schemas/Subjects'}}}
@@ -174,10 +187,21 @@ paths:
           content: {application/json: {schema: {$ref: '#/components/schemas/Results'}}}
         default: {$ref: '#/components/responses/Failure'}
   /v1/freezes:
+    get:
+      operationId: listFreezes
+      summary: List the frozen accounts
+      x-roles: [support, freeze, billing]
+      parameters:
+      - {name: after, in: query, schema: {type: string}, description: The `next` of the previous page.}
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/FreezePage'}}}
+        default: {$ref: '#/components/responses/Failure'}
     post:
       operationId: setFrozen
       summary: Freeze or unfreeze accounts
-      x-roles: [billing]
+      x-roles: [freeze, billing]
       parameters: [{$ref: '#/components/parameters/CallID'}]
       requestBody:
         required: true
@@ -304,7 +328,7 @@ paths:
     get:
       operationId: getStatement
       summary: Explain an account's total by day, with each deposit, spend and adjustment
-      x-roles: [support, billing]
+      x-roles: [support, freeze, billing]
       parameters:
       - {name: days, in: query, schema: {type: integer, minimum: 1, maximum: 65535, default: 90}}
       responses:
@@ -316,7 +340,7 @@ paths:
     get:
       operationId: listSuspects
       summary: List the accounts that attract viewers and do not serve them
-      x-roles: [support, billing, operator]
+      x-roles: [support, freeze, billing, operator]
       responses:
         '200':
           description: Success.
@@ -491,6 +515,33 @@ components:
         account: {type: string, minLength: 1, maxLength: 255}
         frozen: {type: boolean}
         by_id: {type: boolean, description: '`account` is an account ID in hexadecimal.'}
+        reason: {type: string, maxLength: 500, description: Free text for the staff. An erasure removes it.}
+    FreezePage:
+      type: object
+      additionalProperties: false
+      required: [freezes]
+      properties:
+        freezes: {type: array, items: {$ref: '#/components/schemas/FrozenAccount'}, maxItems: 500}
+        next: {type: string, description: Absent on the last page.}
+    FrozenAccount:
+      type: object
+      description: Only account_id is present for a freeze from before release 0.6, or from before the brokers' 100 days of history.
+      additionalProperties: false
+      required: [account_id]
+      properties:
+        account_id: {type: string, description: In hexadecimal.}
+        frozen_at: {type: string, format: date-time}
+        operator: {type: string}
+        reason: {type: string}
+    StaffToken:
+      type: object
+      additionalProperties: false
+      required: [token, actor, roles, expires_in]
+      properties:
+        token: {type: string}
+        actor: {type: string}
+        roles: {type: array, items: {type: string}}
+        expires_in: {type: integer, maximum: 900, description: In seconds.}
     SuspectList:
       type: object
       additionalProperties: false

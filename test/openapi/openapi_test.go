@@ -26,6 +26,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/config/auth"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
+	"github.com/novellastream/chunkpay/test/identityprovider"
 )
 
 type object = map[string]any
@@ -96,7 +97,7 @@ func (a *checkedAPI) call(method, path string, input any, expectedStatus int, ou
 	roles := []auth.Role{""}
 	listedRoles, hasRoles := route.Operation.Extensions["x-roles"].([]any)
 	if hasRoles {
-		roles = []auth.Role{auth.RoleBackup, auth.RoleSupport, auth.RoleBilling, auth.RoleOperator}
+		roles = auth.Roles
 	}
 	var header http.Header
 	for _, role := range roles {
@@ -145,9 +146,13 @@ func (a *checkedAPI) exchange(validation *openapi3filter.RequestValidationInput,
 }
 
 func TestServersMatchTheirDescriptions(t *testing.T) {
-	settings := clustertest.Start(t, cluster.Options{BrokerCount: 1, GatewayCount: 1, Configure: func(settings *config.Cluster) {
-		settings.ShardCount, settings.ReplicaCount = 1, 1
-	}}).Config
+	provider := identityprovider.Start(t)
+	initialize := func(settings *config.Cluster, directory string) error {
+		settings.ShardCount, settings.ReplicaCount, settings.Staff = 1, 1, provider.BuildSettings()
+		requireSuccess(t, cluster.Initialize(settings, directory))
+		return settings.ReplaceStaffKey()
+	}
+	settings := clustertest.Start(t, cluster.Options{BrokerCount: 1, GatewayCount: 1, Initialize: initialize}).Config
 	adminAPI := loadAPI(t, "admin.yaml", settings.Brokers[0].AdminAddress, settings.LoadAdminTLS, settings.LoadAdminIssuer)
 	viewerAPI := loadAPI(t, "viewer.yaml", settings.Gateways[0].Address, settings.LoadViewerTLS, settings.LoadLoginIssuer)
 	write := func(path string, item any) {
@@ -168,10 +173,16 @@ func TestServersMatchTheirDescriptions(t *testing.T) {
 	write("/v1/quality-grants", admin.QualityGrant{Account: "alice", Seconds: 60, Reference: "grant"})
 	write("/v1/erasures", admin.Erasure{Account: "alice"})
 	adminAPI.call(http.MethodGet, "/v1/shards/0/names", nil, http.StatusOK, nil)
-	write("/v1/freezes", admin.Freeze{Account: "alice", Frozen: true})
+	write("/v1/freezes", admin.Freeze{Account: "alice", Frozen: true, Reason: "ticket"})
+	adminAPI.call(http.MethodGet, "/v1/freezes", nil, http.StatusOK, nil)
 	write("/v1/chargebacks", admin.Chargeback{Account: "alice", Reference: "first"})
 	write("/v1/balances", "alice")
+	var balances admin.ResultList[protocol.Balance]
+	adminAPI.call(http.MethodPost, "/v1/balances?format=id", object{"items": []any{payee.ID}}, http.StatusOK, &balances)
+	testutil.RequireEqual(t, "earnings of the account read by its ID", balances.Results[0].Earned, 270)
 	callClusterOperations(adminAPI)
+	adminAPI.issueToken = func(...auth.Role) string { return provider.IssueToken("person", object{"groups": "finance"}) }
+	adminAPI.call(http.MethodPost, "/v1/tokens", nil, http.StatusOK, nil)
 }
 
 func callViewerOperations(api *checkedAPI, payee payword.AccountID) {
