@@ -7,7 +7,8 @@ import (
 
 // A viewer may offer Subprotocol in its WebSocket upgrade request, and the gateway then selects it. That header
 // is the only one that a browser can set, so a second subprotocol can encode a frame. A gateway refuses such
-// a request, because a proxy may log the header, and the first frame holds the login token.
+// a request, because a proxy may log the header, and the first frame holds the login token. See
+// SealedSubprotocol for the form that it accepts.
 const (
 	Subprotocol = "chunkpay.1"
 	// MaxUpgradeFrameSize is the limit on such a frame, in bytes. Its encoding fits the
