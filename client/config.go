@@ -22,6 +22,9 @@ type Config struct {
 	// Login returns the viewer's JWT. It is called for the first connection, and
 	// again whenever a gateway refuses the token or reports its expiry.
 	Login func(ctx context.Context) (string, error)
+	// GatewayKey is the gateways' public key; see protocol.ParseGatewayKey. With it, a FindAndFundPeers that
+	// precedes the connection travels in the upgrade request, which saves a round trip.
+	GatewayKey []byte
 	// Dialer defaults to a new TLSDialer, or to the browser's WebSocket.
 	Dialer Dialer
 	// Wallet defaults to a new MemoryStore. The client closes it when it stops.
@@ -130,6 +133,9 @@ func applyDefault[Value int | time.Duration](name string, field *Value, defaultV
 func (c *Config) applyDefaults() error {
 	if c.Address == "" && c.Directory == nil || c.Login == nil {
 		return errors.New("client: Config.Login is required, and Config.Address or Config.Directory")
+	}
+	if size := len(c.GatewayKey); size != 0 && size != protocol.GatewayKeySize {
+		return fmt.Errorf("client: Config.GatewayKey has %d bytes, expected %d", size, protocol.GatewayKeySize)
 	}
 	if c.Dialer == nil {
 		c.Dialer = newDefaultDialer()

@@ -62,6 +62,8 @@ type connectionHost interface {
 	// handleWelcome receives each login, with isRenewal if it replaces an expired one. An error ends the link.
 	handleWelcome(welcome Welcome, isRenewal bool, now time.Time) error
 	handleSignal(signal Signal, now time.Time)
+	// handleUnprovenLoss follows the end of a link whose gateway may not have received the Proof of its sealed login.
+	handleUnprovenLoss(now time.Time)
 }
 
 // connection keeps one logged-in link to any gateway, and carries the requests over it.
@@ -83,6 +85,8 @@ type connection struct {
 	loginToken string
 	// hadUnansweredFrame is set if the last link has ended with a request in flight.
 	hadUnansweredFrame bool
+	// hasSealFailed is set once a sealed login has got no Welcome. Later ones follow the upgrade.
+	hasSealFailed bool
 	// waiterCount is the number of calls in waitUrgently.
 	waiterCount int
 	// hasLoggedIn is set by the first login, and isAwaitingDial while maintainLink waits for findDialTime.
@@ -226,6 +230,7 @@ func (n *connection) connect(attempt *dialAttempt) *link {
 		if err := ctx.Err(); err != nil {
 			return err
 		}
+		opened.conn = n.wrapConn(opened.conn)
 		return n.startLink(opened)
 	})
 	if n.cancelDial, n.pendingDial = nil, nil; err != nil {
@@ -305,6 +310,7 @@ func (n *connection) dropLink(cause error) {
 	n.link, n.lastErr = nil, cause
 	n.hadUnansweredFrame = !n.env.requests.findOldestAttempt().IsZero()
 	_ = link.conn.Close() // The connection is discarded in either case.
+	n.endSealedLogin(link, time.Now())
 	n.env.requests.requeueRequests(cause, time.Now())
 	if link.loggedIn && !n.env.isStopped() {
 		queueCallback(n.env, n.env.config.Handlers.Disconnected, cause)

@@ -116,7 +116,8 @@ func (n *connection) openLink(ctx context.Context, attempt *dialAttempt, start f
 			return err
 		}
 		opened.address, opened.host = attempt.address, attempt.host
-		defer context.AfterFunc(ctx, func() { _ = opened.conn.Close() })()
+		conn := opened.conn // start may wrap it.
+		defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 		if err = start(opened); err != nil {
 			_ = opened.conn.Close()
 		}

@@ -18,13 +18,13 @@ func (n *connection) findFrameDeadline(now time.Time) time.Time {
 	if link == nil || link.writing {
 		return time.Time{}
 	}
-	if link.helloDue || link.pongDue {
+	if link.helloDue || link.pongDue || isDue(link.findProofDeadline(), now) {
 		return now
 	}
 	if isDue(n.findSilenceDeadline(), now) && !n.env.closing {
 		return time.Time{} // The backlog waits, and shares one frame once the link delivers again.
 	}
-	return findEarliest(n.env.findRequestDeadline(), n.host.findMessageDeadline(now), n.env.times.ProbeAt())
+	return findEarliest(n.env.findRequestDeadline(), n.host.findMessageDeadline(now), n.env.times.ProbeAt(), link.findProofDeadline())
 }
 
 // sendDueFrame sends one frame if a deadline forces it. It releases mutex during
@@ -81,7 +81,7 @@ func (n *connection) buildFrame(now time.Time) []byte {
 	if len(frame) > sizeBeforeRequests {
 		n.env.applyEvent(timing.RequestSent{}, now)
 	}
-	if len(frame) == 0 && link.pongDue {
+	if len(frame) == 0 && (link.pongDue || !link.findProofDeadline().IsZero()) {
 		frame = protocol.AppendMessage(frame, 0, &protocol.Pong{})
 	}
 	link.pongDue = false

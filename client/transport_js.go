@@ -43,6 +43,8 @@ type BrowserDialer struct {
 	// FormatURL, if not nil, returns the WebSocket URL of a gateway's address, for
 	// a page that reaches gateways through a proxy.
 	FormatURL func(address string) string
+	// LoginSealer is a LoginSealer of the npm package, for Config.GatewayKey.
+	LoginSealer js.Value
 }
 
 func newDefaultDialer() Dialer { return BrowserDialer{} }
@@ -78,8 +80,16 @@ func (d BrowserDialer) Dial(_ context.Context, address string) (Conn, error) {
 	return &browserSocket{url: url, opened: make(chan struct{}), frames: make(chan []byte, maxQueuedFrames), closed: make(chan struct{})}, nil
 }
 
-// connect opens the WebSocket. The request carries no frame, since a proxy may log its headers.
-func (s *browserSocket) connect() error {
+// Upgrade implements UpgradeConn.
+func (s *browserSocket) Upgrade(subprotocols []string) (string, error) {
+	if err := s.connect(subprotocols); err != nil {
+		return "", err
+	}
+	return s.socket.Get("protocol").String(), nil
+}
+
+// connect opens the WebSocket.
+func (s *browserSocket) connect(subprotocols []string) error {
 	if s.closeErr != nil {
 		return s.closeErr
 	}
@@ -90,7 +100,11 @@ func (s *browserSocket) connect() error {
 	closeStalledSockets(s.url)
 	openingSockets[s] = time.Now()
 	defer delete(openingSockets, s)
-	if err := jsbridge.Try(func() { s.socket = constructor.New(s.url) }); err != nil {
+	offered := make([]any, len(subprotocols))
+	for index, name := range subprotocols {
+		offered[index] = name
+	}
+	if err := jsbridge.Try(func() { s.socket = constructor.New(s.url, offered) }); err != nil {
 		return err
 	}
 	s.socket.Set("binaryType", "arraybuffer")
@@ -149,7 +163,7 @@ func (s *browserSocket) ReadFrame() ([]byte, error) {
 
 func (s *browserSocket) WriteFrame(frame []byte) error {
 	if s.socket.IsUndefined() {
-		if err := s.connect(); err != nil {
+		if err := s.connect(nil); err != nil {
 			return err
 		}
 	}

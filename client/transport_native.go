@@ -27,6 +27,8 @@ const (
 	sessionCacheSize = 4
 	// maxDirectorySize exceeds the encoding of the largest directory.
 	maxDirectorySize = 2 << 20
+	// maxUpgradeRequestSize fits a request with the largest sealed login, which is then one TLS record.
+	maxUpgradeRequestSize = 8 << 10
 )
 
 // TLSDialer dials gateways over TCP, TLS and WebSocket, and resumes TLS sessions.
@@ -129,23 +131,26 @@ type webSocket struct {
 	hasRaisedLimit bool
 }
 
-// upgrade performs the WebSocket handshake unless that is done. The request carries no frame,
-// since a proxy may log its headers, and the first frame has the login token.
-func (w *webSocket) upgrade() error {
+// Upgrade implements UpgradeConn. It does nothing if the handshake is done.
+func (w *webSocket) Upgrade(subprotocols []string) (selected string, _ error) {
 	w.upgradeOnce.Do(func() {
-		buffered, _, err := ws.Dialer{}.Upgrade(w.stream, &url.URL{Scheme: "wss", Host: w.address, Path: protocol.ConnectPath})
-		w.reader, w.upgradeErr = w.stream, err
+		dialer := ws.Dialer{Protocols: subprotocols}
+		if len(subprotocols) > 0 {
+			dialer.WriteBufferSize = maxUpgradeRequestSize
+		}
+		buffered, handshake, err := dialer.Upgrade(w.stream, &url.URL{Scheme: "wss", Host: w.address, Path: protocol.ConnectPath})
+		w.reader, w.upgradeErr, selected = w.stream, err, handshake.Protocol
 		if buffered != nil {
 			early, _ := buffered.Peek(buffered.Buffered()) // Reading buffered bytes cannot fail.
 			w.reader = io.MultiReader(bytes.NewReader(bytes.Clone(early)), w.stream)
 			ws.PutReader(buffered)
 		}
 	})
-	return w.upgradeErr
+	return selected, w.upgradeErr
 }
 
 func (w *webSocket) ReadFrame() ([]byte, error) {
-	if err := w.upgrade(); err != nil {
+	if _, err := w.Upgrade(nil); err != nil {
 		return nil, err
 	}
 	var frame []byte
@@ -182,7 +187,7 @@ func (w *webSocket) ReadFrame() ([]byte, error) {
 }
 
 func (w *webSocket) WriteFrame(frame []byte) error {
-	if err := w.upgrade(); err != nil {
+	if _, err := w.Upgrade(nil); err != nil {
 		return err
 	}
 	return w.writeMasked(ws.NewBinaryFrame(frame))

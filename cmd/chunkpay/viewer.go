@@ -20,12 +20,17 @@ func newViewerConfig(settings *config.Cluster, account, loginToken, walletName s
 	if err != nil {
 		return client.Config{}, err
 	}
+	gatewayKey, err := settings.LoadGatewayPublicKey()
+	if err != nil {
+		return client.Config{}, err
+	}
 	directory, _ := watch.CreateAccountDirectory(settings.Directory, account) // Without the directory, opening the wallet fails.
 	viewer := client.Config{
-		Directory: client.StaticGateways(settings.ListPublicAddresses()...),
-		Login:     client.StaticLogin(loginToken),
-		Dialer:    &client.TLSDialer{TLS: tlsConfig},
-		Wallet:    client.NewFileStore(filepath.Join(directory, walletName+".wallet")),
+		Directory:  client.StaticGateways(settings.ListPublicAddresses()...),
+		Login:      client.StaticLogin(loginToken),
+		GatewayKey: gatewayKey,
+		Dialer:     &client.TLSDialer{TLS: tlsConfig},
+		Wallet:     client.NewFileStore(filepath.Join(directory, walletName+".wallet")),
 	}
 	if loginToken == "" {
 		issuer, err := settings.LoadLoginIssuer()

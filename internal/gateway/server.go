@@ -85,9 +85,10 @@ func newServer(ctx context.Context, options Options) (*Server, error) {
 	clock := clusterclock.New(options.ReadClock)
 	network, networkErr := mtls.LoadNetwork(cluster, identity)
 	ticketSecret, ticketErr := cluster.LoadTicketKey()
+	gatewayKeys, gatewayKeyErr := cluster.LoadGatewayKeys()
 	logins, loginErr := loadLoginVerifier(ctx, cluster, clock)
 	localityFiles, localityErr := OpenLocalityFiles(cluster)
-	if err := errors.Join(networkErr, ticketErr, loginErr, localityErr); err != nil {
+	if err := errors.Join(networkErr, cmp.Or(ticketErr, gatewayKeyErr), loginErr, localityErr); err != nil {
 		return nil, err
 	}
 	peerTicketKey, err := hub.DerivePeerTicketKey(ticketSecret)
@@ -103,7 +104,7 @@ func newServer(ctx context.Context, options Options) (*Server, error) {
 	s.metrics = telemetry.NewMetrics(s.registry)
 	s.hub = hub.New(hub.Options{
 		Settings: &cluster.Gateway, ShardCount: cluster.ShardCount, Metrics: s.metrics, ICEServers: cluster.ListICEServers(),
-		VerifyLogin: logins.verifyLogin, PeerTicketKey: peerTicketKey, ReadClock: clock.Now,
+		VerifyLogin: logins.verifyLogin, PeerTicketKey: peerTicketKey, GatewayKeys: gatewayKeys, ReadClock: clock.Now,
 		FrozenListTimeout: 3 * time.Second, // Long enough for an election.
 	})
 	s.hub.ApplyHostState(s.hostState.Read())

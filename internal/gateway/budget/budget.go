@@ -24,12 +24,15 @@ const (
 	SwarmResource
 	// OfferResource bounds the viewers that an account can reach unasked.
 	OfferResource
+	// UnprovenResource bounds the sealed logins of an account. Anybody who has read one can repeat it, so they
+	// use no other resource.
+	UnprovenResource
 	// reportResource is the playback time that an account may report, in milliseconds.
 	reportResource
 	resourceCount
 )
 
-var resourceUnits = [resourceCount]string{"bytes of input", "ledger requests", "swarm messages", "offers", "ms of playback"}
+var resourceUnits = [resourceCount]string{"bytes of input", "ledger requests", "swarm messages", "offers", "sealed logins", "ms of playback"}
 
 // The costs of input, in bytes. Each byte that is read costs 1 as well.
 const (
@@ -51,6 +54,8 @@ const (
 	bytesPerLedgerToken = 4 << 10
 	// SignatureCost is the number of swarm messages that making or checking a signature counts as.
 	SignatureCost = 10
+	// unprovenPerMinute and unprovenBurst cover the devices of a household. Further logins take a round trip more.
+	unprovenPerMinute, unprovenBurst = 12, 8
 	// ReportingDeviceCount is the number of an account's devices whose reports count in full.
 	ReportingDeviceCount = 4
 	// MaxReportedKiBPerSecond is 100 Mbit/s.
@@ -83,11 +88,12 @@ func NewTable(settings *config.GatewaySettings) *Table {
 	reportedPerMinute := ReportingDeviceCount * time.Minute.Milliseconds()
 	return &Table{
 		limits: [resourceCount]ratelimit.Limit{
-			InputResource:  ratelimit.NewLimit(RequestAllowance*int64(ledger.PerMinute+swarm.PerMinute), RequestAllowance*int64(ledger.Burst+swarm.Burst)),
-			LedgerResource: ledger.BuildLimit(),
-			SwarmResource:  swarm.BuildLimit(),
-			OfferResource:  settings.Offers.BuildLimit(),
-			reportResource: ratelimit.NewLimit(reportedPerMinute, reportedPerMinute),
+			InputResource:    ratelimit.NewLimit(RequestAllowance*int64(ledger.PerMinute+swarm.PerMinute), RequestAllowance*int64(ledger.Burst+swarm.Burst)),
+			LedgerResource:   ledger.BuildLimit(),
+			SwarmResource:    swarm.BuildLimit(),
+			OfferResource:    settings.Offers.BuildLimit(),
+			UnprovenResource: ratelimit.NewLimit(unprovenPerMinute, unprovenBurst),
+			reportResource:   ratelimit.NewLimit(reportedPerMinute, reportedPerMinute),
 		},
 		accounts:    make(map[payword.AccountID]*Account),
 		unconnected: make(map[*Account]struct{}),

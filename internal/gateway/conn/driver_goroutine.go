@@ -39,12 +39,12 @@ func (d *goroutineDriver) wrapBrokerSocket(socket net.Conn) net.Conn { return so
 
 func (d *goroutineDriver) scheduleFlush() { d.hub.FlushOutput() }
 
-func (d *goroutineDriver) attach(connection *tlsrecord.Conn, input []byte) {
+func (d *goroutineDriver) attach(connection *tlsrecord.Conn, accepted upgrade) {
 	c := &goroutineStream{hub: d.hub, connection: connection}
 	d.hub.Update(func() {
 		c.webSocket.Attach(d.hub, &d.scratch, c, findSocket(connection).isFromProxy)
 		c.webSocket.SetLocality(locality.NewLookup(findSocket(connection).viewerAddress))
-		c.webSocket.ReceiveBytes(input)
+		accepted.startWebSocket(&c.webSocket)
 		if !c.webSocket.IsClosed() {
 			d.goroutines.Go(c.readInput)
 		}

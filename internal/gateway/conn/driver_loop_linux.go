@@ -105,7 +105,7 @@ func (d *loopDriver) scheduleFlush() {
 	}
 }
 
-func (d *loopDriver) attach(connection *tlsrecord.Conn, input []byte) {
+func (d *loopDriver) attach(connection *tlsrecord.Conn, accepted upgrade) {
 	socket := findSocket(connection)
 	s := &loopStream{driver: d, listener: socket.listener, anonymousSocket: socket}
 	var err error
@@ -141,7 +141,7 @@ func (d *loopDriver) attach(connection *tlsrecord.Conn, input []byte) {
 			!s.webSocket.IsClosed() && d.poller.watchSocket(operation, s.fd, streamEvents) != nil {
 			removeViewer()
 		}
-		s.webSocket.ReceiveBytes(input)
+		accepted.startWebSocket(&s.webSocket)
 		s.webSocket.ReceiveBytes(data)
 		s.receiveRecords(records)
 	})

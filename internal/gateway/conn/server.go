@@ -33,8 +33,8 @@ type driver interface {
 	// start begins to serve. brokers receives the requests that the hub submits. While
 	// expectsJoiners returns false, the driver may read only for a pacing.SlowLane.
 	start(brokers *router.Router, expectsJoiners func() bool)
-	// attach takes over a connection whose upgrade has been accepted. input has been read after the request.
-	attach(connection *tlsrecord.Conn, input []byte)
+	// attach takes over a connection whose upgrade has been accepted.
+	attach(connection *tlsrecord.Conn, accepted upgrade)
 	// wrapListener returns the source of the viewers' sockets. Closing it closes listener.
 	wrapListener(listener *net.TCPListener) (net.Listener, error)
 	// wrapBrokerSocket implements [mtls.Network.WrapSocket].

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"github.com/novellastream/chunkpay/internal/gateway/hub"
 	"github.com/novellastream/chunkpay/internal/gateway/tlsrecord"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -20,16 +21,59 @@ var (
 
 const subprotocolHeader = "Sec-WebSocket-Protocol"
 
-// readSubprotocols reports whether the values of subprotocolHeader offer protocol.Subprotocol.
-func readSubprotocols(values []string) (selected bool, refusal *protocol.Error) {
+// upgrade is an accepted upgrade request.
+type upgrade struct {
+	// subprotocol is the selected one, or empty.
+	subprotocol string
+	// sealedLogin is nil unless the hub has admitted the login in the request.
+	sealedLogin *hub.SealedLogin
+	// response is nil once it has been written.
+	response []byte
+	// input has been read after the request.
+	input []byte
+}
+
+// startWebSocket passes what u holds to the new WebSocket of its connection.
+func (u *upgrade) startWebSocket(webSocket *hub.WebSocket) {
+	if u.sealedLogin != nil {
+		webSocket.StartSealedLogin(u.sealedLogin, u.response)
+	}
+	webSocket.ReceiveBytes(u.input)
+}
+
+// offer is the content of subprotocolHeader.
+type offer struct {
+	hasSubprotocol, hasSealedSubprotocol bool
+	sealedLogin                          []byte
+}
+
+// readSubprotocols parses the values of subprotocolHeader.
+func readSubprotocols(values []string) (offered offer, refusal *protocol.Error) {
 	for name := range strings.SplitSeq(strings.Join(values, ","), ",") {
 		name = strings.TrimSpace(name)
 		if frame, refusal := protocol.DecodeUpgradeFrame(name); frame != nil || refusal != nil {
-			return false, protocol.Errorf(protocol.CodeUnsupportedVersion, "the upgrade request has a frame, which must follow the upgrade")
+			return offer{}, protocol.Errorf(protocol.CodeUnsupportedVersion, "the upgrade request has a frame, which must follow the upgrade")
 		}
-		selected = selected || name == protocol.Subprotocol
+		offered.hasSubprotocol = offered.hasSubprotocol || name == protocol.Subprotocol
+		offered.hasSealedSubprotocol = offered.hasSealedSubprotocol || name == protocol.SealedSubprotocol
+		if offered.sealedLogin == nil {
+			offered.sealedLogin = protocol.DecodeSealedLogin(name)
+		}
 	}
-	return selected, nil
+	return offered, nil
+}
+
+// selectSubprotocol may block while the hub checks a sealed login.
+func (s *Server) selectSubprotocol(offered offer) upgrade {
+	if offered.hasSealedSubprotocol && offered.sealedLogin != nil {
+		if admitted := s.hub.AdmitSealedLogin(offered.sealedLogin); admitted != nil {
+			return upgrade{subprotocol: protocol.SealedSubprotocol, sealedLogin: admitted}
+		}
+	}
+	if offered.hasSubprotocol {
+		return upgrade{subprotocol: protocol.Subprotocol}
+	}
+	return upgrade{}
 }
 
 // serveConnection performs the TLS handshake, and passes the connection on.
@@ -60,26 +104,31 @@ func (s *Server) serveFirstRequest(connection *tlsrecord.Conn) {
 		return
 	}
 	header := input[:min(bytes.Index(input, endOfHeader)+len(endOfHeader), len(input))]
-	response, accepted := acceptUpgrade(header)
-	findSocket(connection).stopPolling()
-	if !accepted {
+	accepted, isAccepted := s.acceptUpgrade(header)
+	if accepted.sealedLogin == nil {
+		findSocket(connection).stopPolling()
+	}
+	if !isAccepted {
 		s.listener.recordHTTPRequest(findSocket(connection), header)
 		s.httpListener.passConnection(connection)
 		return
 	}
 	// This cannot fail for bytes that Peek has returned. A frame that follows them stays in connection.
 	_, _ = connection.Read(header)
-	if _, err := connection.Write(response); err != nil {
-		connection.Conn.Close()
-		return
+	if accepted.sealedLogin == nil {
+		if _, err := connection.Write(accepted.response); err != nil {
+			connection.Conn.Close()
+			return
+		}
+		accepted.response = nil
 	}
-	s.attachConnection(connection, nil)
+	s.attachConnection(connection, accepted)
 }
 
-// acceptUpgrade returns the response to header, if that is a complete and valid upgrade request.
-func acceptUpgrade(header []byte) ([]byte, bool) {
+// acceptUpgrade reports whether header is a complete and valid upgrade request.
+func (s *Server) acceptUpgrade(header []byte) (accepted upgrade, isAccepted bool) {
 	if !bytes.HasPrefix(header, upgradeRequestLine) {
-		return nil, false
+		return accepted, false
 	}
 	var response bytes.Buffer
 	var subprotocols []string
@@ -89,19 +138,21 @@ func acceptUpgrade(header []byte) ([]byte, bool) {
 			return "", true
 		},
 		OnBeforeUpgrade: func() (ws.HandshakeHeader, error) {
-			switch selected, refusal := readSubprotocols(subprotocols); {
-			case refusal != nil:
+			offered, refusal := readSubprotocols(subprotocols)
+			if refusal != nil {
 				return nil, refusal
-			case selected:
-				return ws.HandshakeHeaderString(subprotocolHeader + ": " + protocol.Subprotocol + "\r\n"), nil
 			}
-			return nil, nil
+			if accepted = s.selectSubprotocol(offered); accepted.subprotocol == "" {
+				return nil, nil
+			}
+			return ws.HandshakeHeaderString(subprotocolHeader + ": " + accepted.subprotocol + "\r\n"), nil
 		},
 	}.Upgrade(struct {
 		io.Reader
 		io.Writer
 	}{bytes.NewReader(header), &response})
-	return response.Bytes(), err == nil
+	accepted.response = response.Bytes()
+	return accepted, err == nil
 }
 
 // ServeConnect upgrades a connection that net/http has taken, because its request
@@ -110,24 +161,25 @@ func (s *Server) ServeConnect(writer http.ResponseWriter, request *http.Request)
 	if request.Header.Get("Upgrade") == "" {
 		return protocol.Errorf(protocol.CodeMalformed, "%s needs a WebSocket upgrade", protocol.ConnectPath)
 	}
-	_, refusal := readSubprotocols(request.Header.Values(subprotocolHeader))
+	offered, refusal := readSubprotocols(request.Header.Values(subprotocolHeader))
 	if refusal == nil {
 		refusal = s.chargeUpgrade(request)
 	}
 	if refusal != nil {
 		return refusal
 	}
+	accepted := s.selectSubprotocol(offered)
 	writer.Header().Del("Connection")
 	connection, buffers, _, err := ws.HTTPUpgrader{
-		Timeout: protocol.LoginTimeout, Protocol: func(name string) bool { return name == protocol.Subprotocol },
+		Timeout: protocol.LoginTimeout, Protocol: func(name string) bool { return name == accepted.subprotocol },
 	}.Upgrade(request, writer)
 	if err == nil {
 		err = connection.SetDeadline(time.Now().Add(protocol.LoginTimeout))
 	}
 	if err == nil {
 		// Peek cannot fail for bytes that are buffered.
-		input, _ := buffers.Peek(buffers.Reader.Buffered())
-		s.attachConnection(connection.(*tlsrecord.Conn), input)
+		accepted.input, _ = buffers.Peek(buffers.Reader.Buffered())
+		s.attachConnection(connection.(*tlsrecord.Conn), accepted)
 	} else if connection != nil {
 		// Upgrade has already answered.
 		connection.Close()
@@ -135,16 +187,16 @@ func (s *Server) ServeConnect(writer http.ResponseWriter, request *http.Request)
 	return nil
 }
 
-// attachConnection passes an upgraded connection to the I/O layer. input has been read after the
-// request. Without any, it waits for the first itself, so that the Hello does not wait for a tick.
-func (s *Server) attachConnection(connection *tlsrecord.Conn, input []byte) {
+// attachConnection passes an upgraded connection to the I/O layer. Without a sealed login or any
+// input, it waits for the first input itself, so that the Hello does not wait for a tick.
+func (s *Server) attachConnection(connection *tlsrecord.Conn, accepted upgrade) {
 	if connection.DidResume() {
 		s.metrics.ResumedHandshakes.Inc()
 	} else if !connection.IsPlaintext() {
 		s.metrics.FullHandshakes.Inc()
 	}
 	var err error
-	if len(input) == 0 {
+	if accepted.sealedLogin == nil && len(accepted.input) == 0 {
 		_, err = connection.Peek()
 	}
 	if err != nil || connection.SetDeadline(time.Time{}) != nil {
@@ -152,8 +204,8 @@ func (s *Server) attachConnection(connection *tlsrecord.Conn, input []byte) {
 		return
 	}
 	if connection.CanDetach() {
-		s.driver.attach(connection, input)
+		s.driver.attach(connection, accepted)
 	} else {
-		s.legacyDriver.attach(connection, input)
+		s.legacyDriver.attach(connection, accepted)
 	}
 }

@@ -78,7 +78,7 @@ func (b *backpressure) updateStall() {
 // postponeOutput reports whether the output of v must wait for its release.
 func (b *backpressure) postponeOutput(v *viewer) bool {
 	// A newer connection has measured the queue in its handshake.
-	if !v.isPostponed && (!b.isStalled || v.account == nil || v.connectedAt > b.timelyAt) {
+	if !v.isPostponed && (!b.isStalled || !v.isLoggedIn() || v.connectedAt > b.timelyAt) {
 		return false
 	}
 	if !v.isPostponed {

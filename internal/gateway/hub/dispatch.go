@@ -11,6 +11,9 @@ import (
 // receiveFrame handles the messages of one frame from v. It does not retain frame.
 func (h *Hub) receiveFrame(v *viewer, frame []byte) {
 	h.Metrics.ReceivedFrames.Inc()
+	if v.unproven != nil {
+		frame = h.sealedLogins.proveViewer(v, frame)
+	}
 	if v.account != nil {
 		// Before the login, input does not postpone the timeout.
 		v.lastReceivedAt, v.pinged, v.offeredAt, v.unansweredOfferCount = h.now, false, 0, 0
@@ -23,7 +26,7 @@ func (h *Hub) receiveFrame(v *viewer, frame []byte) {
 // Work that has been done cannot be refused, so an excess ends the connection.
 func (h *Hub) chargeInput(v *viewer, cost int) bool {
 	var refusal *protocol.Error
-	if v.account != nil {
+	if v.isLoggedIn() {
 		refusal = h.Accounts.Charge(v.account, budget.InputResource, cost)
 	} else if v.anonymousCost += int32(cost); v.anonymousCost > budget.AnonymousAllowance {
 		refusal = protocol.Errorf(protocol.CodeTooLarge, "more than %d bytes of input precede the login", budget.AnonymousAllowance)
@@ -139,13 +142,17 @@ func (h *Hub) forwardLedgerRequest(v *viewer, message protocol.RawMessage) *prot
 
 // submitForAccount sends a ledger request with gatewayTag, and charges account for it.
 func (h *Hub) submitForAccount(account payword.AccountID, shard uint16, message protocol.RawMessage) *protocol.Error {
+	return h.submitForEntry(h.Accounts.FindAccount(account), shard, message)
+}
+
+func (h *Hub) submitForEntry(entry *budget.Account, shard uint16, message protocol.RawMessage) *protocol.Error {
 	if h.closed {
 		return protocol.Errorf(protocol.CodeUnavailable, "the gateway is stopping")
 	}
-	if refusal := h.Accounts.ChargeMessage(h.Accounts.FindAccount(account), message); refusal != nil {
+	if refusal := h.Accounts.ChargeMessage(entry, message); refusal != nil {
 		return refusal
 	}
-	return h.SubmitRequest(shard, account, message, gatewayTag)
+	return h.SubmitRequest(shard, entry.ID, message, gatewayTag)
 }
 
 // DeliverReplies passes the brokers' replies to the viewers that are still

@@ -19,6 +19,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
+	"github.com/novellastream/chunkpay/protocol/loginseal"
 )
 
 const (
@@ -37,6 +38,8 @@ type Options struct {
 	ICEServers []protocol.ICEServer
 	// PeerTicketKey signs each protocol.Ticket.
 	PeerTicketKey ed25519.PrivateKey
+	// GatewayKeys open sealed logins.
+	GatewayKeys []*loginseal.PrivateKey
 	// ReadClock returns the time on which the brokers agree. The default is time.Now.
 	ReadClock func() time.Time
 	// VerifyLogin may block. The hub calls it without its mutex.
@@ -81,6 +84,7 @@ type Hub struct {
 	outbox       outbox
 	requestTimer requestTimer
 	logins       authenticator
+	sealedLogins sealedLogins
 	access       accessPolicy
 	swarms       swarmRegistrar
 	searches     searcher
@@ -107,6 +111,7 @@ func New(options Options) *Hub {
 	h.releases = releaser{hub: h, releasedOpens: make(map[requestKey][]protocol.PeerID)}
 	h.outbox.hub, h.logins.hub, h.swarms.hub, h.searches.hub, h.backpressure.hub = h, h, h, h, h
 	h.signals.hub, h.tickets.hub, h.sweeper.hub, h.prober.hub = h, h, h, h
+	h.sealedLogins.hub = h
 	for cause, name := range closeCauseNames {
 		h.closeCounters[cause] = h.Metrics.Closes.WithLabelValues(name)
 	}
@@ -157,7 +162,9 @@ func (h *Hub) removeViewer(v *viewer, cause CloseCause) {
 	h.viewers.removeViewer(v)
 	h.surge.recordDeparture(v.connectedAt, h.now)
 	h.prober.cancelProbe(v)
-	if v.account != nil {
+	if v.unproven != nil {
+		h.sealedLogins.endLogin(v)
+	} else if v.account != nil {
 		h.Accounts.RemoveConnection(v.account)
 	}
 	h.closeCounters[cause].Inc()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/gateway/budget"
 	"github.com/novellastream/chunkpay/internal/gateway/trackerclient"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
@@ -38,6 +39,8 @@ type join struct {
 	request   protocol.Join
 	// delivered belongs to the connection, and outlasts it.
 	delivered *joinID
+	// unprovenEntry is nil, or the entry that pays for the Join of a sealed login in place of its account.
+	unprovenEntry *budget.Account
 	// peers is the tracker's reply.
 	peers        protocol.Peers
 	attemptCount int
@@ -72,6 +75,9 @@ func (t *joinTable) handleJoin(v *viewer, message protocol.RawMessage) *protocol
 		v.deliveredJoin = new(joinID)
 	}
 	j := &join{state: joinSearching, account: v.account.ID, peer: v.peer, requestID: message.RequestID(), delivered: v.deliveredJoin}
+	if v.unproven != nil {
+		j.unprovenEntry = v.account
+	}
 	if refusal := message.Decode(&j.request); refusal != nil {
 		return refusal
 	}
@@ -91,11 +97,15 @@ func (t *joinTable) handleJoin(v *viewer, message protocol.RawMessage) *protocol
 	return nil
 }
 
-// handleJoinCandidates receives the tracker's reply in joinSearching.
-func (t *joinTable) handleJoinCandidates(j *join, reply protocol.RawMessage) {
+// handleJoinCandidates receives the tracker's reply in joinSearching, for the connected viewer v.
+func (t *joinTable) handleJoinCandidates(v *viewer, j *join, reply protocol.RawMessage) {
 	if refusal := reply.Decode(&j.peers); refusal != nil {
 		t.failJoin(j, refusal)
 		return
+	}
+	if t.hub.hasLoginExpired(v) || !v.peersEnabled {
+		// That has happened during the search, which can take seconds while a title moves.
+		j.peers = protocol.Peers{}
 	}
 	t.hub.Metrics.Candidates.Add(float64(len(j.peers.Candidates)))
 	t.submitJoin(j, joinOpening, assignPayees(j.request.Open.Chains, j.peers.Candidates))
@@ -129,7 +139,11 @@ func (t *joinTable) submitJoin(j *join, state joinState, payees []protocol.PeerI
 	t.lastRequestID = max(t.lastRequestID+1, 1)
 	open := &wire.OpenAssigned{Open: j.request.Open, Assignment: wire.Assignment{Payer: j.peer, Payees: payees}}
 	t.scratch = protocol.AppendMessage(t.scratch[:0], t.lastRequestID, open)
-	if refusal := t.hub.submitForAccount(j.account, j.account.Shard(t.hub.ShardCount), t.scratch); refusal != nil {
+	entry := j.unprovenEntry
+	if entry == nil {
+		entry = t.hub.Accounts.FindAccount(j.account)
+	}
+	if refusal := t.hub.submitForEntry(entry, j.account.Shard(t.hub.ShardCount), t.scratch); refusal != nil {
 		t.failJoin(j, refusal)
 		return
 	}
@@ -143,7 +157,8 @@ func (t *joinTable) handleJoinOpened(reply protocol.RawMessage) {
 		return
 	}
 	delete(t.byRequestID, reply.RequestID())
-	if t.hub.viewers.findViewer(j.peer) == nil {
+	v := t.hub.viewers.findViewer(j.peer)
+	if v == nil {
 		j.state = joinReleasing
 	}
 	var assigned wire.AssignedOpened
@@ -157,8 +172,11 @@ func (t *joinTable) handleJoinOpened(reply protocol.RawMessage) {
 	if j.state != joinReleasing {
 		*j.delivered = j.getID()
 	}
+	releaseChains := func() { t.hub.releases.releaseCommitments(j.peer, assigned.Payees, assigned.Opened.Results) }
 	if j.request.Release || !isRecovered && *j.delivered != j.getID() {
-		t.hub.releases.releaseCommitments(j.peer, assigned.Payees, assigned.Opened.Results)
+		releaseChains()
+	} else if !isRecovered && v != nil && v.unproven != nil {
+		v.unproven.releaseChains = releaseChains
 	}
 	if j.request.Release && isRecovered {
 		t.hub.releases.releaseRecovered(j.peer, assigned.Opened.Results)

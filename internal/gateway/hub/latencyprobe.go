@@ -181,7 +181,7 @@ func (p *latencyProber) isQueueTolerated() bool {
 }
 
 func (p *latencyProber) isLive(v *viewer) bool {
-	return v != nil && v.account != nil && v.heardAt >= p.liveSince
+	return v != nil && v.isLoggedIn() && v.heardAt >= p.liveSince
 }
 
 // hasLiveAudience reports whether the live viewers amount to minProbedViewerCount accounts.
@@ -225,7 +225,7 @@ func (p *latencyProber) sendProbes(probeCount int) {
 	for drawCount := probeCount * maxDrawsPerProbe; len(p.round) < probeCount && drawCount > 0; drawCount-- {
 		v := p.hub.viewers.slots[rand.N(len(p.hub.viewers.slots))]
 		// An unanswered ping shows past loss, for which TCP may back off long after its end.
-		if v == nil || v.account == nil || p.isLiveSample && !p.isLive(v) || v.probed || v.pinged || rand.N(v.account.ConnectionCount) != 0 {
+		if v == nil || !v.isLoggedIn() || p.isLiveSample && !p.isLive(v) || v.probed || v.pinged || rand.N(v.account.ConnectionCount) != 0 {
 			continue
 		}
 		p.round[v] = struct{}{}

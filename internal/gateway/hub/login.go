@@ -73,18 +73,23 @@ func (a *authenticator) applyLogin(v *viewer, verified Login) *protocol.Error {
 		if refusal := a.attachAccount(v, verified.Account); refusal != nil {
 			return refusal
 		}
+		a.startAccess(v)
 	} else if v.account.ID != verified.Account {
 		return protocol.Errorf(protocol.CodeForbidden, "the token is for account %v, but the connection belongs to %v", verified.Account, v.account.ID)
 	}
-	v.loginExpiresAt, v.expiryReported = verified.Claims.ExpiresAt.Unix(), false
+	a.applyClaims(v, verified.Claims)
+	return nil
+}
+
+func (a *authenticator) applyClaims(v *viewer, claims *auth.Claims) {
+	v.loginExpiresAt, v.expiryReported = claims.ExpiresAt.Unix(), false
 	v.titleClaims = nil
-	if verified.Claims.Titles != nil {
-		v.titleClaims = &auth.Claims{Titles: verified.Claims.Titles}
+	if claims.Titles != nil {
+		v.titleClaims = &auth.Claims{Titles: claims.Titles}
 	}
 	if !v.allowsTitle(v.membership.Announce.Title) {
 		a.hub.swarms.leaveSwarm(v)
 	}
-	return nil
 }
 
 func (a *authenticator) attachAccount(v *viewer, id payword.AccountID) *protocol.Error {
@@ -102,11 +107,15 @@ func (a *authenticator) attachAccount(v *viewer, id payword.AccountID) *protocol
 		return refusal
 	}
 	a.hub.Accounts.AddConnection(entry)
-	v.link.ReleaseLease()
 	v.account, v.heardAt = entry, a.hub.now
+	return nil
+}
+
+// startAccess follows the first login of v.
+func (a *authenticator) startAccess(v *viewer) {
+	v.link.ReleaseLease()
 	v.locality.Update(a.hub.access.localities)
 	v.peersEnabled = a.hub.access.canUsePeers(v)
-	return nil
 }
 
 func (h *Hub) hasLoginExpired(v *viewer) bool { return h.wallTime.Unix() >= v.loginExpiresAt }

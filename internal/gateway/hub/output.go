@@ -81,6 +81,9 @@ func (o *outbox) releaseOutput(v *viewer) {
 func (o *outbox) sendFrame(v *viewer, frame []byte) {
 	v.lastSentAt = o.hub.now
 	o.hub.Metrics.SentFrames.Inc()
+	if v.unproven != nil {
+		frame = o.hub.sealedLogins.sealFrame(v, frame)
+	}
 	if !v.link.sendFrame(frame) {
 		o.hub.removeViewer(v, CauseWriteFailed)
 	}

@@ -29,7 +29,11 @@ func (s *searcher) handleFindPeers(v *viewer, message protocol.RawMessage) *prot
 
 // sendSearch passes search to the tracker of v's title, or else refuses it.
 func (s *searcher) sendSearch(v *viewer, search trackerclient.Request) {
-	s.hub.swarms.syncMember(v)
+	s.hub.swarms.sendMember(v)
+	if v.unproven != nil {
+		// A tracker searches only for a member, so v is one between these items, during which nobody is introduced to it.
+		defer s.hub.trackers.LeaveTracker(&v.membership, v.peer)
+	}
 	tracker := v.membership.Tracker
 	message := protocol.AppendMessage(nil, search.RequestID, &protocol.FindPeers{Count: search.CandidateCount})
 	switch refusal := s.forwardTrackerRequest(v, tracker, search, message); {

@@ -111,7 +111,7 @@ func (r *signalRelay) holdForOtherAnswers(v *viewer) {
 
 // admitSignal applies the rules and the budget of the receiver.
 func (r *signalRelay) admitSignal(receiver *viewer, relay *wire.Relay) bool {
-	if receiver.account == nil || r.hub.hasLoginExpired(receiver) || len(receiver.output)+receiver.link.CountQueuedBytes() > MaxSignalBacklog {
+	if !receiver.isLoggedIn() || r.hub.hasLoginExpired(receiver) || len(receiver.output)+receiver.link.CountQueuedBytes() > MaxSignalBacklog {
 		return false
 	}
 	switch signal, announce := &relay.Signal, &receiver.membership.Announce; signal.Kind {

@@ -121,8 +121,14 @@ func (r *swarmRegistrar) handleReport(v *viewer, message protocol.RawMessage) *p
 	return nil
 }
 
-// syncMember brings the tracker of v's title up to date.
+// syncMember brings the tracker of v's title up to date, unless v is unproven.
 func (r *swarmRegistrar) syncMember(v *viewer) {
+	if v.unproven == nil {
+		r.sendMember(v)
+	}
+}
+
+func (r *swarmRegistrar) sendMember(v *viewer) {
 	if m := &v.membership; r.hub.trackers.AssignTracker(m, v.peer) {
 		m.Unlisted, m.Locality = r.mustUnlist(v), v.locality.Locality
 		r.hub.trackers.SendMembership(m, v.peer, v.account.ID, r.hub.now)
@@ -137,7 +143,7 @@ func (r *swarmRegistrar) leaveSwarm(v *viewer) {
 
 // mustUnlist reports whether an introduction to v would be wasted.
 func (r *swarmRegistrar) mustUnlist(v *viewer) bool {
-	return !v.locality.Policy.AllowsUpload() || r.hub.hasLoginExpired(v) ||
+	return v.unproven != nil || !v.locality.Policy.AllowsUpload() || r.hub.hasLoginExpired(v) ||
 		r.hub.now-v.lastReceivedAt >= protocol.IdleTimeout || v.offeredAt != 0 && r.hub.now-v.offeredAt >= offerTimeout
 }
 

@@ -58,9 +58,9 @@ func (s *sweeper) checkViewer(v *viewer) {
 	v.signals.removeExpired(s.hub.now)
 	silence := s.hub.now - v.lastReceivedAt
 	switch {
-	case v.account == nil:
+	case !v.isLoggedIn():
 		if silence >= protocol.LoginTimeout {
-			s.hub.rejectViewer(v, 0, protocol.Errorf(protocol.CodeUnauthenticated, "no valid Hello within %v", protocol.LoginTimeout))
+			s.hub.rejectViewer(v, 0, protocol.Errorf(protocol.CodeUnauthenticated, "no valid Hello or Proof within %v", protocol.LoginTimeout))
 		}
 		return
 	case silence >= protocol.IdleTimeout && silence >= s.findIdleTimeout():

@@ -71,7 +71,7 @@ func (h *Hub) handleItem(link *trackerclient.Link, peer protocol.PeerID, message
 		switch v, request := h.searches.completeRequest(link); {
 		case v == nil || h.searches.continueSeedSearch(v, findSeedSearch(request), message) || h.searches.postponeFirstSearch(v, link, request, message):
 		case findJoin(request) != nil:
-			h.joins.handleJoinCandidates(findJoin(request), message)
+			h.joins.handleJoinCandidates(v, findJoin(request), message)
 		default:
 			h.searches.deliverTrackerReply(v, message)
 			h.outbox.writeCompleteOutput(v)

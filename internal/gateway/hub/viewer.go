@@ -42,6 +42,8 @@ type viewer struct {
 	peer protocol.PeerID
 	// account is nil before the first login.
 	account *budget.Account
+	// unproven is nil, except from a sealed login until its protocol.Proof.
+	unproven *SealedLogin
 	// output holds the messages of the next frame, or is nil.
 	output []byte
 

@@ -56,8 +56,10 @@ type WebSocket struct {
 	// partial is the start of a WebSocket frame whose end has not arrived.
 	partial []byte
 	// fragments is the start of a fragmented message, if fragmented is true.
-	fragments  []byte
-	fragmented bool
+	fragments []byte
+	// heldResponse is nil, or the answer to the upgrade request, which leaves with the first output.
+	heldResponse *[]byte
+	fragmented   bool
 	// closeStatus, unless 0, overrides the status that the cause of the close implies.
 	closeStatus ws.StatusCode
 }
@@ -71,6 +73,22 @@ func (w *WebSocket) Attach(h *Hub, scratch *WebSocketScratch, connection Stream,
 
 // SetLocality gives the viewer's address. It must precede the first input.
 func (w *WebSocket) SetLocality(lookup locality.Lookup) { w.viewer.locality = lookup }
+
+// StartSealedLogin runs a result of AdmitSealedLogin. It follows SetLocality, and precedes the first input.
+// The viewer can do nothing before the sealed reply, so response, unless it is nil, shares that packet.
+func (w *WebSocket) StartSealedLogin(admitted *SealedLogin, response []byte) {
+	w.heldResponse = &response
+	w.hub.sealedLogins.startLogin(&w.viewer, admitted)
+}
+
+// takeHeldResponse appends heldResponse to output, at most once.
+func (w *WebSocket) takeHeldResponse(output []byte) []byte {
+	if w.heldResponse != nil {
+		output = append(output, *w.heldResponse...)
+		w.heldResponse = nil
+	}
+	return output
+}
 
 // ChargeInput charges the viewer for work of the stream, and reports whether w is still open.
 func (w *WebSocket) ChargeInput(cost int) bool { return w.hub.chargeInput(&w.viewer, cost) }
@@ -182,7 +200,7 @@ func (w *WebSocket) writeMessage(operation ws.OpCode, payload []byte) bool {
 	if len(payload) > math.MaxUint16 {
 		return false
 	}
-	output := append(w.scratch.output[:0], finalBit|byte(operation), byte(min(len(payload), length16)))
+	output := append(w.takeHeldResponse(w.scratch.output[:0]), finalBit|byte(operation), byte(min(len(payload), length16)))
 	if len(payload) >= length16 {
 		output = binary.BigEndian.AppendUint16(output, uint16(len(payload)))
 	}
@@ -219,5 +237,6 @@ var closeStatuses = [closeCauseCount]ws.StatusCode{
 
 func (w *WebSocket) close(cause CloseCause) {
 	status := cmp.Or(w.closeStatus, closeStatuses[cause], ws.StatusPolicyViolation)
-	w.SendAndClose(binary.BigEndian.AppendUint16([]byte{finalBit | byte(ws.OpClose), 2}, uint16(status)))
+	output := append(w.takeHeldResponse(nil), finalBit|byte(ws.OpClose), 2)
+	w.SendAndClose(binary.BigEndian.AppendUint16(output, uint16(status)))
 }

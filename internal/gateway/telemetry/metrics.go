@@ -21,6 +21,7 @@ var (
 		protocol.TypeGetBalance: "get_balance", protocol.TypeSpend: "spend",
 		protocol.TypeGetEntitlement: "get_entitlement", protocol.TypePurchase: "purchase", protocol.TypeRetireHandles: "retire_handles",
 		protocol.TypeReleaseOpen: "release_open", protocol.TypeJoin: "join", protocol.TypeGetDirectory: "get_directory",
+		protocol.TypeProof: "proof",
 	}
 )
 
@@ -35,6 +36,8 @@ type Metrics struct {
 	FullHandshakes, ResumedHandshakes      prometheus.Counter
 	Messages                               [256]prometheus.Counter
 	Signals                                [protocol.SignalGone + 1]prometheus.Counter
+	SealedLogins                           [sealOutcomeCount]prometheus.Counter
+	UnprovenCloses                         prometheus.Counter
 	Closes                                 *prometheus.CounterVec
 	refusals                               *prometheus.CounterVec
 
@@ -62,6 +65,12 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 	m.Candidates = newCounter("candidates_total", "Uploaders returned by the tracker.")
 	m.RefusedConnections = newCounter("refused_connections_total", "Connections closed before their handshake, at the connection limit or in overload.")
 	m.refusals = newVector("refusals_total", "code", "Error messages sent to viewers.")
+
+	m.UnprovenCloses = newCounter("unproven_closes_total", "Connections with a sealed login that ended before their proof.")
+	sealedLogins := newVector("sealed_logins_total", "outcome", "Logins in upgrade requests.")
+	for outcome, name := range sealOutcomeNames {
+		m.SealedLogins[outcome] = sealedLogins.WithLabelValues(name)
+	}
 
 	messages := newVector("messages_total", "type", "Messages received from viewers.")
 	for messageType := range m.Messages {

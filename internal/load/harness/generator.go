@@ -44,6 +44,7 @@ type generator struct {
 	admin        *adminclient.Client
 	issuer       *auth.Issuer
 	viewerTLS    *tls.Config
+	gatewayKey   []byte
 	segments     network.SegmentCounter
 	clientLogger *slog.Logger
 	// hostsByName maps a host name to its IP addresses, a []string.
@@ -79,6 +80,9 @@ func newGenerator(work *job, logger *slog.Logger) (g *generator, viewerCount int
 		return nil, 0, err
 	}
 	if g.viewerTLS, err = g.Cluster.LoadViewerTLS(); err != nil {
+		return nil, 0, err
+	}
+	if g.gatewayKey, err = g.Cluster.LoadGatewayPublicKey(); err != nil {
 		return nil, 0, err
 	}
 	audience := schedule.Build(work.Workload)

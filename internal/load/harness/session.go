@@ -62,8 +62,9 @@ func (g *generator) newClientConfig(a *account) client.Config {
 		Login: func(context.Context) (string, error) {
 			return g.issuer.IssueToken(a.subject, loginLifetime, auth.Claims{})
 		},
-		Dialer: &client.TLSDialer{TLS: g.viewerTLS, DialTCP: dialTCP, LookupHost: g.lookupHost},
-		Logger: g.clientLogger,
+		Dialer:     &client.TLSDialer{TLS: g.viewerTLS, DialTCP: dialTCP, LookupHost: g.lookupHost},
+		GatewayKey: g.gatewayKey,
+		Logger:     g.clientLogger,
 	}
 }
 
