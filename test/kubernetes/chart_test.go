@@ -62,6 +62,7 @@ func TestChart(t *testing.T) {
 		{"pods outlast the caches of their addresses", checkDelays},
 		{"the STUN service keeps the viewers' addresses on two ports", checkSTUN},
 		{"brokers get the zones of their nodes", checkZones},
+		{"brokers trust the private authority of the identity provider", checkStaffAuthority},
 		{"a restored disk bypasses the Secret", checkRestore},
 		{"the backup keeps its volume, and needs the recovery key only for a download", checkBackup},
 	} {
@@ -117,6 +118,14 @@ func checkSTUN(c controlPlane) {
 	testutil.RequireEqual(c, "protocols", c.readField("service/pay-stun", ".spec.ports[*].protocol"), "UDP UDP")
 	defaultPorts := strings.Trim(fmt.Sprint(config.NewSTUN("").Ports), "[]")
 	testutil.RequireEqual(c, "ports, which are those of init", c.readField("service/pay-stun", ".spec.ports[*].port"), defaultPorts)
+}
+
+func checkStaffAuthority(c controlPlane) {
+	c.applyChart(repositoryDirectory, "staff.authorityConfigMap=authority")
+	readPodField := func(path string) string { return c.readField("statefulset/pay-broker", ".spec.template.spec"+path) }
+	testutil.RequireEqual(c, "ConfigMap", readPodField(`.volumes[?(@.name=="staff-authority")].configMap.name`), "authority")
+	testutil.RequireEqual(c, "SSL_CERT_DIR", readPodField(`.containers[0].env[?(@.name=="SSL_CERT_DIR")].value`), "/staff-authority")
+	testutil.RequireEqual(c, "mount", readPodField(`.containers[0].volumeMounts[?(@.name=="staff-authority")].mountPath`), "/staff-authority")
 }
 
 // checkRestore runs the init container's command on this host, with a bundle that no Secret could hold.

@@ -17,6 +17,11 @@ broker:
   resources:
     requests: {cpu: "2", memory: 8Gi}
 
+staff:
+  # The table [staff] and its key reach the brokers in their bundles. docs/staff-access.md has the steps.
+  # If the identity provider's certificate is from a private authority, this ConfigMap has that authority in PEM.
+  authorityConfigMap: ""
+
 gateway:
   count: 2
   # The Secret has the one key "gateway".

@@ -14,9 +14,9 @@ func isFreezeKind(kind ledger.EventKind) bool {
 // FindLastFreezes returns the last freeze or unfreeze of each of accounts that has one. It
 // ends the search at a segment that it cannot read, and returns the gap of that segment.
 func (r *DurableRecorder) FindLastFreezes(accounts []payword.AccountID) (map[payword.AccountID]Movement, []Gap) {
-	r.Recorder.mutex.Lock()
+	r.mutex.Lock()
 	catalog, openItems := r.catalog, r.items
-	r.Recorder.mutex.Unlock()
+	r.mutex.Unlock()
 	_ = r.Flush() // A failure shows as an unreadable segment.
 
 	found, isSelected := map[payword.AccountID]Movement{}, map[payword.AccountID]bool{}

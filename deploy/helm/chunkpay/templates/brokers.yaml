@@ -71,6 +71,10 @@ spec:
           {{- include "chunkpay.container" . | nindent 10 }}
           # The bundle decides the ID, because a pod that returns after a removal needs a new one.
           args: [broker]
+          {{- if (.Values.staff).authorityConfigMap }}
+          env:
+            - {name: SSL_CERT_DIR, value: /staff-authority}
+          {{- end }}
           ports:
             - {name: services, containerPort: 7100}
             - {name: admin, containerPort: 7101}
@@ -80,7 +84,14 @@ spec:
           resources: {{- toYaml .Values.broker.resources | nindent 12 }}
           volumeMounts:
             - {name: cluster, mountPath: /cluster}
+            {{- if (.Values.staff).authorityConfigMap }}
+            - {name: staff-authority, mountPath: /staff-authority, readOnly: true}
+            {{- end }}
       volumes:
+        {{- with (.Values.staff).authorityConfigMap }}
+        - name: staff-authority
+          configMap: {name: {{ . }}}
+        {{- end }}
         - name: bundles
           secret: {secretName: {{ .Values.broker.secret }}, defaultMode: 288}
   volumeClaimTemplates:
