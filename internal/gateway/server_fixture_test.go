@@ -111,7 +111,7 @@ func runFakeBroker(ctx context.Context, cluster *config.Cluster, listener net.Li
 				case wire.PacketRequests:
 					output = answerBatch(payload)
 				case wire.PacketTracker, wire.PacketUrgentTracker:
-					err = link.session.HandleItems(payload, false)
+					err = link.session.QueueItems(payload, false)
 					continue
 				default:
 				}
@@ -146,7 +146,7 @@ func (c *fakeTrackerConnection) Flush() {
 	}()
 }
 
-func (c *fakeTrackerConnection) Close() { go c.connection.Close() }
+func (c *fakeTrackerConnection) Close(error) { go c.connection.Close() }
 
 func answerBatch(payload []byte) []byte {
 	batchID, shard, requests, _ := wire.SplitRequests(payload)

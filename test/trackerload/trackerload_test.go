@@ -106,6 +106,9 @@ func (g *gateway) ReceiveItems(_ router.Tracker, items []byte) error {
 		if items = rest; err != nil {
 			return err
 		}
+		if message.Type() == wire.TypeBacklog {
+			continue
+		}
 		if message.Type() == wire.TypeRelay {
 			switch signal := testutil.Must(wire.DecodeRelay(message)).Signal; signal.Kind {
 			case protocol.SignalOffer:

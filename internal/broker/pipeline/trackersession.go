@@ -33,7 +33,7 @@ func handleTrackerPacket(session *tracker.Session, kind wire.PacketKind, payload
 	if session == nil {
 		return errors.New("tracker packet precedes the offer of the tracker")
 	}
-	return session.HandleItems(payload, kind == wire.PacketUrgentTracker)
+	return session.QueueItems(payload, kind == wire.PacketUrgentTracker)
 }
 
 // trackerConnection implements tracker.Connection.
@@ -41,7 +41,11 @@ type trackerConnection struct{ connection *connection }
 
 func (t trackerConnection) Flush() { t.connection.wakeWriter() }
 
-func (t trackerConnection) Close() { t.connection.stop() }
+func (t trackerConnection) Close(cause error) {
+	c := t.connection
+	c.pipeline.Logger.Warn("the tracker ends a connection", "address", c.stream.RemoteAddr(), "error", cause)
+	c.stop()
+}
 
 // IsTrackerOffered reports whether OfferTracker has been called.
 func (p *Pipeline) IsTrackerOffered() bool { return p.offersTracker.Load() }

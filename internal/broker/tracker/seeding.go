@@ -101,7 +101,7 @@ type shortageList struct {
 // the last call. A member that is not playing has no demand.
 func (t *Tracker) RecordOriginBytes(member *Member, originKiB uint32, now time.Duration) {
 	s := member.swarm
-	if s == nil || s.audienceCount < minSeededMembers || s.key.premium || member.chunksPerMinute == 0 || originKiB == 0 {
+	if s == nil || s.audienceCount < minSeededMembers || s.key.Premium || member.chunksPerMinute == 0 || originKiB == 0 {
 		return
 	}
 	_, position, _ := member.estimateRange(now)
@@ -157,6 +157,15 @@ func appendShortages(shortages []shortage, s *swarm, d *demand) []shortage {
 		shortages = append(shortages, shortage{s, d, bucket, rate})
 	}
 	return shortages
+}
+
+// sumShortages returns the demand of all shortages of scope.
+func (t *Tracker) sumShortages(scope demandScope, now time.Duration) float64 {
+	shortages := t.listShortages(scope, now)
+	if len(shortages) == 0 {
+		return 0
+	}
+	return shortages[len(shortages)-1].cumulativeRate
 }
 
 // estimateSpareRate returns the spare capacity that the uploaders of scope have for a bucket. While
@@ -225,5 +234,5 @@ func (t *Tracker) AssignSeedRange(offer *wire.SeedOffer, now time.Duration) prot
 	servedRate := seeder.seeded.addUpTo(min(capacity, unmetRate*length/bucketLength), seeder.computeSupplyLimit(), now)
 	first := max(best.bucket*bucketLength+t.random.IntN(bucketLength)-int(length)/2, 0)
 	best.demand.subtract(first, int(length), servedRate)
-	return protocol.SeedRange{Title: best.swarm.key.title, Rendition: best.swarm.key.rendition, FirstChunk: uint32(first), ChunkCount: uint16(length)}
+	return protocol.SeedRange{Title: best.swarm.key.Title, Rendition: best.swarm.key.Rendition, FirstChunk: uint32(first), ChunkCount: uint16(length)}
 }

@@ -45,7 +45,7 @@ func countSeededRanges(t *testing.T, seed uint64, attack func(g *fakeGateway)) (
 			attack(g)
 		}
 		// The seeders get the same random numbers, however many the attack has drawn.
-		service.tracker.random = New(seed).random
+		service.getTracker().random = New(seed).random
 		for index := range seederCount {
 			if g.requestRange(payword.AccountID{2, byte(index)}, idleOffer).Title == "finale" {
 				rangeCount++

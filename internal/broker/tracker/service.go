@@ -2,21 +2,19 @@ package tracker
 
 import (
 	"context"
+	"errors"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/novellastream/chunkpay/internal/base/ratelimit"
 	"github.com/novellastream/chunkpay/internal/base/sleep"
-	"github.com/novellastream/chunkpay/internal/base/sys/prefetch"
 	"github.com/novellastream/chunkpay/internal/rpc/pacing"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
-	"github.com/novellastream/chunkpay/payword"
-	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -28,135 +26,95 @@ const (
 	// introduced after more than maxListedSilentSweeps, which is 1.2 to 1.6 s, and its session ends after
 	// more than maxSilentSweeps. The limits count sweeps, so a pause of this process does not exceed them.
 	maxListedSilentSweeps, maxSilentSweeps = 3, 9
-	// maxMemberCount and maxTotalSlotCount bound the memory that gateways can claim. They allow
-	// 4 million viewers in the titles of one tracker, and 33 million in a cluster.
-	maxMemberCount, maxTotalSlotCount = 1 << 22, 1 << 25
-	// prefetchDistance is the number of members by which a sweep's memory requests lead.
-	prefetchDistance = 8
 )
 
-// Service is the tracker of one broker. It matches the viewers of the titles that
-// gateways assign to it, and passes signals between gateways. It is safe for concurrent
+// Service is the tracker of one broker. It matches the viewers that gateways assign
+// to it, and passes signals between gateways. It is safe for concurrent
 // use. See journal/decisions/trackers.md.
 type Service struct {
-	startTime  time.Time
-	offerLimit ratelimit.Limit
-	window     time.Duration
-	flushTimer *time.Timer
+	// MaxPartitionSize starts as DefaultMaxPartitionSize. It may be changed before Run.
+	MaxPartitionSize int
 
-	// mutex is locked before the outputMutex of a Session.
+	partitions partitionTable
+	workers    workerPool
+	planner    planner
+	relay      *relay
+	flusher    *flusher
+	sweepCount atomic.Int64
+	// slotCount is the total length of the sessions' members, and memberCount counts those that are not nil.
+	memberCount, slotCount atomic.Int64
+
+	// mutex guards sessions.
 	mutex    sync.Mutex
-	tracker  *Tracker
 	sessions map[*Session]struct{}
-	// routes holds the sessions that have registered.
-	routes map[wire.Route]*Session
-	// offerBuckets holds only the buckets that were not full at the last sweep.
-	offerBuckets    map[payword.AccountID]ratelimit.Bucket
-	broadcastBucket ratelimit.Bucket
-	// unflushed holds the sessions whose output waits for flushTimer.
-	unflushed   []*Session
-	pacer       pacing.Pacer
-	memberCount int
-	// slotCount is the total length of the sessions' members.
-	slotCount int
-	// candidates, outcomes and scratch are reused between items.
-	candidates []protocol.Candidate
-	outcomes   protocol.Outcomes
-	scratch    []byte
 }
 
-// NewService returns a Service that allows each account offerLimit. Under load, output
-// waits for up to a period of the slow lane, to share a write with the ledger's replies.
+// NewService returns a Service that allows each account offerLimit. window is the cluster's batch window.
 func NewService(offerLimit ratelimit.Limit, window time.Duration) *Service {
 	s := &Service{
-		startTime: time.Now(), offerLimit: offerLimit, window: window, pacer: pacing.NewRouterPacer(window),
-		tracker: New(rand.Uint64()), sessions: make(map[*Session]struct{}), routes: make(map[wire.Route]*Session),
-		offerBuckets: make(map[payword.AccountID]ratelimit.Bucket),
+		MaxPartitionSize: DefaultMaxPartitionSize, planner: planner{swarms: make(map[wire.SwarmKey]*plannedSwarm)},
+		relay: newRelay(offerLimit), flusher: newFlusher(window), sessions: make(map[*Session]struct{}),
 	}
-	s.flushTimer = pacing.NewStoppedTimer(func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.flushOverdueLocked()
-	})
+	// The time of partition 0 begins with the service.
+	s.partitions.lock(0).mutex.Unlock()
 	return s
 }
 
-// findFlushDelay returns the time until the middle of a window, when its round has ended.
-func (s *Service) findFlushDelay(now time.Time) time.Duration {
-	return pacing.FindAlignedDelay(now.Add(-s.window/2), s.window)
-}
-
-// flushOverdueLocked is called once in each window while any session has output.
-func (s *Service) flushOverdueLocked() {
-	s.unflushed = slices.DeleteFunc(s.unflushed, func(session *Session) bool {
-		age := session.incrementOutputAge()
-		if age >= pacing.SlowWindowCount {
-			session.connection.Flush()
-		}
-		session.unflushed = age > 0 && age < pacing.SlowWindowCount
-		return !session.unflushed
-	})
-	if len(s.unflushed) > 0 {
-		s.flushTimer.Reset(s.findFlushDelay(time.Now()))
-	}
-}
-
-func (s *Service) flushLocked() {
-	for _, session := range s.unflushed {
-		session.unflushed = false
-		session.connection.Flush()
-	}
-	clear(s.unflushed)
-	s.unflushed = s.unflushed[:0]
-}
-
-// Run keeps the index current until ctx ends.
+// Run keeps the index and the plans current until ctx ends.
 func (s *Service) Run(ctx context.Context) {
-	for phase := 0; sleep.For(ctx, pacing.FindAlignedDelay(time.Now(), sweepPeriod)) == nil; phase = (phase + 1) % sweepsPerCycle {
-		s.mutex.Lock()
-		sessions := slices.Collect(maps.Keys(s.sessions))
-		now := time.Since(s.startTime)
-		if s.tracker.ExpireAccounts(now); phase == 0 {
-			maps.DeleteFunc(s.offerBuckets, func(_ payword.AccountID, bucket ratelimit.Bucket) bool { return bucket.IsFull(now) })
+	for sleep.For(ctx, pacing.FindAlignedDelay(time.Now(), sweepPeriod)) == nil {
+		phase := int(s.sweepCount.Add(1) % int64(sweepsPerCycle))
+		s.partitions.expireAccounts()
+		s.planner.reviewPlans(s.listFullSwarms(), s.MaxPartitionSize, s.relay)
+		if phase == 0 {
+			s.relay.removeFullBuckets()
 		}
-		s.mutex.Unlock()
-		for _, session := range sessions {
-			s.sweepSession(session, phase)
+		for _, session := range s.listSessions() {
+			if session.silentSweeps.Add(1) > maxSilentSweeps {
+				session.output.closeConnection(errors.New("the gateway is silent"))
+			}
+			session.reviewBacklog()
+			session.refreshMembers(phase)
 		}
 	}
 }
 
-func (s *Service) sweepSession(session *Session, phase int) {
-	if session.silentSweeps.Add(1) > maxSilentSweeps {
-		session.connection.Close()
-	}
+func (s *Service) listSessions() []*Session {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now, members := time.Since(s.startTime), session.members
-	for slot := phase; slot < len(members); slot += sweepsPerCycle {
-		if next := slot + prefetchDistance*sweepsPerCycle; next < len(members) {
-			prefetch.Value(members[next])
-		}
-		if member := members[slot]; member != nil {
-			s.tracker.Refresh(member, now)
+	return slices.Collect(maps.Keys(s.sessions))
+}
+
+// listFullSwarms returns the swarms that have more than MaxPartitionSize members in partition 0.
+func (s *Service) listFullSwarms() (keys []wire.SwarmKey) {
+	if s.memberCount.Load() <= int64(s.MaxPartitionSize) {
+		return nil
+	}
+	p := s.partitions.lock(0)
+	defer p.mutex.Unlock()
+	for key, candidate := range p.swarms {
+		if candidate.audienceCount > s.MaxPartitionSize {
+			keys = append(keys, key)
 		}
 	}
+	return keys
 }
 
 // Collectors returns the metrics of s.
 func (s *Service) Collectors() []prometheus.Collector {
 	newGauge := func(name, help string, read func() int) prometheus.Collector {
-		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "chunkpay_tracker_" + name, Help: help}, func() float64 {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			return float64(read())
-		})
+		options := prometheus.GaugeOpts{Name: "chunkpay_tracker_" + name, Help: help}
+		return prometheus.NewGaugeFunc(options, func() float64 { return float64(read()) })
+	}
+	newSum := func(name, help string, count func(*Tracker) int) prometheus.Collector {
+		return newGauge(name, help, func() int { return s.partitions.sumCounts(count) })
 	}
 	return []prometheus.Collector{
-		newGauge("gateways", "Gateway processes that have registered.", func() int { return len(s.routes) }),
-		newGauge("viewers", "Viewers of the titles that this tracker has.", func() int { return s.memberCount }),
-		newGauge("swarms", "Swarms with at least one member.", s.tracker.SwarmCount),
-		newGauge("uploaders", "Viewers that the tracker can introduce.", s.tracker.UploaderCount),
-		newGauge("suspects", "Accounts that mostly fail the viewers that are sent to them.", func() int { return len(s.tracker.suspects) }),
+		newGauge("gateways", "Gateway processes that have registered.", func() int { return len(s.relay.getRoutes()) }),
+		newGauge("viewers", "Viewers that this tracker has.", func() int { return int(s.memberCount.Load()) }),
+		newGauge("split_swarms", "Swarms of this tracker's titles that have several partitions.", s.planner.countSplitSwarms),
+		newSum("swarms", "Swarms, and partitions of split swarms, with at least one member.", (*Tracker).SwarmCount),
+		newSum("uploaders", "Viewers that the tracker can introduce.", (*Tracker).UploaderCount),
+		newSum("suspects", "Accounts that mostly fail the viewers that are sent to them.", func(t *Tracker) int { return len(t.suspects) }),
 	}
 }

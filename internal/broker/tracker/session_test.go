@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -23,8 +24,8 @@ type fakeGateway struct {
 	closed     atomic.Bool
 }
 
-func (g *fakeGateway) Flush() { g.flushCount.Add(1) }
-func (g *fakeGateway) Close() { g.closed.Store(true) }
+func (g *fakeGateway) Flush()      { g.flushCount.Add(1) }
+func (g *fakeGateway) Close(error) { g.closed.Store(true) }
 
 func newTestService() *Service { return NewService(ratelimit.NewLimit(1e6, 1e6), testWindow) }
 
@@ -40,8 +41,27 @@ func encodeItem(peer protocol.PeerID, message protocol.Message) []byte {
 }
 
 func (g *fakeGateway) send(peer protocol.PeerID, message protocol.Message, urgent bool) {
-	testutil.RequireNoError(g.t, g.HandleItems(encodeItem(peer, message), urgent))
+	testutil.RequireNoError(g.t, g.handleItems(encodeItem(peer, message), urgent))
 }
+
+// handleItems returns when the workers have handled items.
+func (g *fakeGateway) handleItems(items []byte, urgent bool) error {
+	err := g.QueueItems(items, urgent)
+	g.waitForWorkers()
+	return err
+}
+
+func (g *fakeGateway) waitForWorkers() {
+	for isScheduled := true; isScheduled; {
+		runtime.Gosched()
+		g.input.mutex.Lock()
+		isScheduled = g.input.isScheduled
+		g.input.mutex.Unlock()
+	}
+}
+
+// getTracker returns the index of the swarms that are not split.
+func (s *Service) getTracker() *Tracker { return s.partitions.partitions[0].Tracker }
 
 func TestSilentGatewayIsDisconnected(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -59,14 +79,17 @@ func TestSilentGatewayIsDisconnected(t *testing.T) {
 }
 
 func TestNewConnectionOfAGatewayReplacesItsOldOne(t *testing.T) {
-	service := newTestService()
-	old := connectGateway(t, service, 1)
-	old.send(wire.BuildPeerID(1, 5, 0), &wire.Member{Announce: newAnnounce(0, 1000)}, false)
-	replacement := connectGateway(t, service, 1)
-	testutil.RequireEqual(t, "old connection is closed", old.closed.Load(), true)
-	testutil.RequireEqual(t, "uploaders", service.tracker.UploaderCount(), 0)
-	old.Session.Close()
-	testutil.RequireEqual(t, "owner of the route", service.routes[1], replacement.Session)
+	synctest.Test(t, func(t *testing.T) {
+		service := newTestService()
+		old := connectGateway(t, service, 1)
+		old.send(wire.BuildPeerID(1, 5, 0), &wire.Member{Announce: newAnnounce(0, 1000)}, false)
+		replacement := connectGateway(t, service, 1)
+		synctest.Wait()
+		testutil.RequireEqual(t, "old connection is closed", old.closed.Load(), true)
+		testutil.RequireEqual(t, "uploaders", service.getTracker().UploaderCount(), 0)
+		old.Session.Close()
+		testutil.RequireEqual(t, "owner of the route", service.relay.getRoutes()[1].Session, replacement.Session)
+	})
 }
 
 func TestUploadersOfAnAccountAreLimitedAcrossGateways(t *testing.T) {
@@ -77,15 +100,15 @@ func TestUploadersOfAnAccountAreLimitedAcrossGateways(t *testing.T) {
 		gateways = append(gateways, connectGateway(t, service, route))
 		announce(gateways[route])
 	}
-	testutil.RequireEqual(t, "uploaders", service.tracker.UploaderCount(), maxAccountUploaders)
+	testutil.RequireEqual(t, "uploaders", service.getTracker().UploaderCount(), maxAccountUploaders)
 	gateways[0].Session.Close()
 	announce(gateways[maxAccountUploaders])
-	testutil.RequireEqual(t, "uploaders after one has replaced another", service.tracker.UploaderCount(), maxAccountUploaders)
+	testutil.RequireEqual(t, "uploaders after one has replaced another", service.getTracker().UploaderCount(), maxAccountUploaders)
 	for _, g := range gateways {
 		g.Session.Close()
 	}
-	service.tracker.ExpireAccounts(voteLifetime)
-	testutil.RequireEqual(t, "remaining accounts", len(service.tracker.accountTable.accounts), 0)
+	service.getTracker().ExpireAccounts(voteLifetime)
+	testutil.RequireEqual(t, "remaining accounts", len(service.getTracker().accountTable.accounts), 0)
 }
 
 func TestUnderLoadOnlyUrgentRepliesAreFlushedAtOnce(t *testing.T) {
@@ -115,17 +138,22 @@ func TestUnderLoadOnlyUrgentRepliesAreFlushedAtOnce(t *testing.T) {
 	})
 }
 
-func FuzzHandleItems(f *testing.F) {
+func FuzzQueueItems(f *testing.F) {
 	f.Add(append(encodeItem(3, &wire.Member{Announce: newAnnounce(0, 1000)}), encodeItem(3, &protocol.FindPeers{Count: 200})...))
 	f.Add(append(encodeItem(0, &wire.Relay{}), encodeItem(0, &wire.SeedOffer{})...))
 	f.Add(append(encodeItem(3, &wire.Member{Announce: newAnnounce(0, 1000)}), encodeItem(3, &protocol.Outcomes{Outcomes: make([]protocol.Outcome, 2)})...))
+	plan := wire.SwarmPlan{PartitionCount: 4, SpreadNetworks: []wire.SpreadNetwork{{Network: 7, PartitionCount: 2}}}
+	f.Add(append(encodeItem(3, &wire.Member{Announce: newAnnounce(0, 1000), Partition: 3}),
+		encodeItem(0, &wire.SwarmSample{Plan: plan, Stride: 64, Networks: []uint32{7, 8}})...))
 	f.Fuzz(func(t *testing.T, items []byte) {
 		service := newTestService()
 		g := connectGateway(t, service, 0)
 		// Invalid input may be refused.
-		_ = g.HandleItems(items, false)
+		_ = g.handleItems(items, false)
+		service.planner.reviewPlans(nil, service.MaxPartitionSize, service.relay)
 		g.Session.Close()
-		testutil.RequireEqual(t, "remaining state", service.memberCount+service.tracker.SwarmCount()+len(service.routes), 0)
+		testutil.RequireEqual(t, "remaining state",
+			int(service.memberCount.Load())+service.partitions.sumCounts((*Tracker).SwarmCount)+len(service.relay.getRoutes()), 0)
 	})
 }
 
@@ -161,33 +189,31 @@ func TestBurstOfSearchesDoesNotDisconnectTheirGateway(t *testing.T) {
 		searches = append(searches, encodeItem(peer, &protocol.FindPeers{Count: protocol.MaxPeersPerReply})...)
 	}
 	for range searchesPerViewer {
-		testutil.RequireNoError(t, g.HandleItems(searches, false))
+		testutil.RequireNoError(t, g.handleItems(searches, false))
 	}
 	testutil.RequireEqual(t, "connection is closed", g.closed.Load(), false)
-	replyCount := 0
-	for items := g.AppendOutput(nil)[wire.PacketHeaderSize:]; len(items) > 0; replyCount++ {
-		_, reply, rest, err := wire.SplitItem(items)
-		testutil.RequireNoError(t, err)
+	replies := g.takeReplies()
+	for index, reply := range replies {
 		if refusal := reply.Decode(new(protocol.Peers)); refusal != nil && refusal.Reason != protocol.CodeOverloaded {
-			t.Fatalf("reply %d is %v, expected peers or overloaded", replyCount, refusal)
+			t.Fatalf("reply %d is %v, expected peers or overloaded", index, refusal)
 		}
-		items = rest
 	}
-	testutil.RequireEqual(t, "reply count", replyCount, viewerCount*searchesPerViewer)
+	testutil.RequireEqual(t, "reply count", len(replies), viewerCount*searchesPerViewer)
 }
 
 func TestGatewaysCannotAddMembersWithoutLimit(t *testing.T) {
 	service := newTestService()
 	gateway, member := connectGateway(t, service, 1), &wire.Member{Announce: newAnnounce(0, 1000)}
-	service.memberCount = maxMemberCount - 1
+	service.memberCount.Store(maxMemberCount - 1)
 	for slot := range uint32(2) {
 		gateway.send(wire.BuildPeerID(1, slot, 0), member, false)
 	}
-	testutil.RequireEqual(t, "uploaders at the limit on members", service.tracker.UploaderCount(), 1)
+	testutil.RequireEqual(t, "uploaders at the limit on members", service.getTracker().UploaderCount(), 1)
 
-	service.memberCount, service.slotCount = 1, service.slotCount+maxTotalSlotCount-wire.MaxSlotCount/2
+	service.memberCount.Store(1)
+	service.slotCount.Add(maxTotalSlotCount - wire.MaxSlotCount/2)
 	gateway.send(wire.BuildPeerID(1, wire.MaxSlotCount-1, 0), member, false)
 	testutil.RequireEqual(t, "slots of the gateway at the limit on slots", len(gateway.members), 1)
 	gateway.Session.Close()
-	testutil.RequireEqual(t, "slots of the others", service.slotCount, maxTotalSlotCount-wire.MaxSlotCount/2)
+	testutil.RequireEqual(t, "slots of the others", service.slotCount.Load(), maxTotalSlotCount-wire.MaxSlotCount/2)
 }

@@ -39,9 +39,10 @@ func (t *Tracker) ListSuspects(now time.Duration) (suspects []Suspect) {
 	return suspects
 }
 
-// ListSuspects is Tracker.ListSuspects.
-func (s *Service) ListSuspects() []Suspect {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.tracker.ListSuspects(time.Since(s.startTime))
+// ListSuspects is Tracker.ListSuspects. It has an element for each partition that suspects an account.
+func (s *Service) ListSuspects() (suspects []Suspect) {
+	for _, p := range s.partitions.lockEach() {
+		suspects = append(suspects, p.ListSuspects(time.Since(p.startTime))...)
+	}
+	return suspects
 }

@@ -1,16 +1,13 @@
 package tracker
 
-import "github.com/novellastream/chunkpay/protocol"
-
-type swarmKey struct {
-	title     string
-	rendition uint16
-	premium   bool
-}
+import (
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
+	"github.com/novellastream/chunkpay/protocol"
+)
 
 // swarm holds the uploaders of one rendition.
 type swarm struct {
-	key swarmKey
+	key wire.SwarmKey
 	// memberCount includes the members that do not upload.
 	// audienceCount leaves out those of an account beyond maxAudienceMembers.
 	memberCount, audienceCount int
@@ -23,7 +20,7 @@ type swarm struct {
 	addresses map[uint32]*Member
 }
 
-func newSwarm(key swarmKey) *swarm {
+func newSwarm(key wire.SwarmKey) *swarm {
 	return &swarm{key: key, networks: make(map[networkKey]*uploaderList), addresses: make(map[uint32]*Member)}
 }
 
@@ -36,10 +33,11 @@ type networkKey struct {
 
 // getNetworkKey returns a key with network 0 if m has none.
 func (m *Member) getNetworkKey(selected tier) networkKey {
-	if m.claimedNetwork != 0 && m.locality.Policy != protocol.PolicyRequire {
-		return networkKey{m.claimedNetwork, uint16(selected), 1}
+	network, isClaimed := wire.SelectNetwork(m.claimedNetwork, m.locality)
+	if isClaimed {
+		return networkKey{network, uint16(selected), 1}
 	}
-	return networkKey{m.locality.Labels.Network, uint16(selected), 0}
+	return networkKey{network, uint16(selected), 0}
 }
 
 // listKind names one of the lists that an uploader is in.

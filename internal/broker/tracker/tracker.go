@@ -4,7 +4,7 @@
 //
 // [Tracker] is the index. The time of each of its operations has a bound that is
 // independent of the size of the swarm. It reads no clock, so now is the time since any
-// fixed instant, and it is not safe for concurrent use. [Service] serves it to gateways.
+// fixed instant, and it is not safe for concurrent use. [Service] serves several to gateways.
 package tracker
 
 import (
@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -33,7 +34,7 @@ const (
 // Tracker holds the swarms of some titles.
 type Tracker struct {
 	// Invariant: every swarm has at least one member.
-	swarms        map[swarmKey]*swarm
+	swarms        map[wire.SwarmKey]*swarm
 	uploaderCount int
 	accountTable  accountTable
 	// suspects holds the accounts of accountTable whose standing is protocol.StandingSuspect.
@@ -47,7 +48,7 @@ type Tracker struct {
 // New returns an empty Tracker whose random choices are fixed by seed.
 func New(seed uint64) *Tracker {
 	return &Tracker{
-		swarms: make(map[swarmKey]*swarm), random: rand.New(rand.NewPCG(seed, 0)),
+		swarms: make(map[wire.SwarmKey]*swarm), random: rand.New(rand.NewPCG(seed, 0)),
 		accountTable: accountTable{accounts: make(map[payword.AccountID]*account)}, suspects: make(map[*account]struct{}),
 	}
 }
@@ -80,6 +81,8 @@ type Member struct {
 	reachability                     protocol.Reachability
 	// acceptsRoutes is true if the member's gateway reads the extension of protocol.Peers.
 	acceptsRoutes bool
+	// partition is the index of the Tracker that a Service uses for the member.
+	partition uint8
 	// listed is true while the member is in the lists of swarm for tier.
 	listed bool
 	tier   tier
@@ -127,7 +130,7 @@ func (m *Member) Title() string {
 	if m.swarm == nil {
 		return ""
 	}
-	return m.swarm.key.title
+	return m.swarm.key.Title
 }
 
 // SetLocality records where member is. It takes effect with the next Announce.
@@ -141,10 +144,10 @@ func (t *Tracker) SetLocality(member *Member, locality protocol.Locality) {
 // Announce records the state of member, moving it between swarms if necessary.
 // The caller has checked the member's access to the title and rendition.
 func (t *Tracker) Announce(member *Member, announce *protocol.Announce, now time.Duration) {
-	key := swarmKey{title: announce.Title, rendition: announce.Rendition, premium: announce.Premium}
+	key := wire.BuildSwarmKey(announce)
 	if member.swarm == nil || member.swarm.key != key {
 		t.Remove(member)
-		if key.title == "" {
+		if key.Title == "" {
 			return
 		}
 		t.joinSwarm(member, key)
@@ -162,7 +165,7 @@ func (t *Tracker) Announce(member *Member, announce *protocol.Announce, now time
 	t.Refresh(member, now)
 }
 
-func (t *Tracker) joinSwarm(member *Member, key swarmKey) {
+func (t *Tracker) joinSwarm(member *Member, key wire.SwarmKey) {
 	member.swarm = t.swarms[key]
 	if member.swarm == nil {
 		member.swarm = newSwarm(key)

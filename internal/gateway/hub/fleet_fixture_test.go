@@ -42,7 +42,9 @@ func (c *fakeChannel) AcceptsExtensions() bool   { return !c.isReleased }
 func (c *fakeChannel) Rank() uint8               { return 0 }
 func (c *fakeChannel) IsCongested() bool         { return c.congested }
 func (c *fakeChannel) Flush()                    {}
-func (c *fakeChannel) Close()                    { c.gateway.t.Error("the tracker closed a connection") }
+func (c *fakeChannel) Close(cause error) {
+	c.gateway.t.Error("the tracker closed a connection:", cause)
+}
 
 func newFleetFixture(t *testing.T) *fleetFixture {
 	fleet := &fleetFixture{t: t, channels: make(map[*fakeChannel]struct{})}
@@ -103,7 +105,8 @@ func (fleet *fleetFixture) deliverItems() {
 func (c *fakeChannel) deliverItems() (moved bool) {
 	var items []byte
 	c.gateway.Update(func() { items, c.items = c.items, nil })
-	testutil.RequireNoError(c.gateway.t, c.session.HandleItems(items, false))
+	testutil.RequireNoError(c.gateway.t, c.session.QueueItems(items, false))
+	synctest.Wait()
 	_, replies, err := wire.ReadPacket(bytes.NewReader(c.session.AppendOutput(nil)), nil, wire.MaxRepliesSize)
 	if err == nil {
 		testutil.RequireNoError(c.gateway.t, c.gateway.ReceiveItems(c, replies))

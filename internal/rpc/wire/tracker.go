@@ -25,6 +25,10 @@ const (
 	TypeSeedOffer
 	// TypeFrozenPage is sent only by a broker of release 0.5; see package freezes.
 	TypeFrozenPage
+	// A gateway of release 0.5.0 ignores these types, as it ignores a late reply. See split.go.
+	TypeSwarmPlan
+	TypeSwarmSample
+	TypeBacklog
 )
 
 // A protocol.PeerID consists of the route of its gateway, a serial number, and the slot of
@@ -107,6 +111,8 @@ type Member struct {
 	OriginKiB uint32
 	// Locality is in the extension. Its labels are the same for all titles, and never reach a viewer.
 	Locality protocol.Locality
+	// Partition is in the extension. It is 0 unless the swarm has a SwarmPlan.
+	Partition uint8
 }
 
 // Type implements protocol.Message.
@@ -128,6 +134,12 @@ func (m *Member) TranscodeExtension(c *codec.Codec) {
 		m.Locality.Transcode(c)
 		m.Announce.Reachability.Transcode(c)
 		c.Uint16(&m.Announce.ReclaimableKbps)
+	}
+	if c.HasSuffix(m.Partition != 0) {
+		c.Uint8(&m.Partition)
+	}
+	if m.Partition >= MaxPartitionCount {
+		c.Fail(fmt.Errorf("partition is %d, maximum %d", m.Partition, MaxPartitionCount-1))
 	}
 }
 
