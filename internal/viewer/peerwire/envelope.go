@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"golang.org/x/crypto/curve25519"
-	"golang.org/x/crypto/nacl/box"
+	"golang.org/x/crypto/nacl/secretbox"
+	"golang.org/x/crypto/salsa20/salsa" //nolint:staticcheck // A NaCl box is defined with HSalsa20.
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/protocol"
@@ -37,13 +37,7 @@ type KeyPair struct {
 }
 
 // GenerateKeyPair returns a random KeyPair.
-func GenerateKeyPair() (*KeyPair, error) {
-	public, private, err := box.GenerateKey(rand.Reader)
-	if err != nil {
-		return nil, fmt.Errorf("generate peer key: %w", err)
-	}
-	return &KeyPair{Public: *public, private: *private}, nil
-}
+func GenerateKeyPair() (*KeyPair, error) { return GenerateTitleKeyPair(basePoint) }
 
 // SharedKey seals and opens the envelopes between two viewers, in both directions. The
 // content must therefore show its direction: an Offer names its sender, and an Answer
@@ -53,25 +47,25 @@ type SharedKey [32]byte
 // DeriveSharedKey returns the key that k shares with the holder of remote. It fails if remote
 // is a point of low order, which any viewer can send or have a ticket issued for.
 func (k *KeyPair) DeriveSharedKey(remote protocol.PeerKey) (*SharedKey, error) {
-	// box.Precompute panics where X25519 returns an error.
-	if _, err := curve25519.X25519(k.private[:], remote[:]); err != nil {
+	shared, err := k.multiplyPoint(remote)
+	if err != nil {
 		return nil, fmt.Errorf("peer key %x: %w", remote[:], err)
 	}
-	shared := new([32]byte)
-	box.Precompute(shared, (*[32]byte)(&remote), &k.private)
-	return (*SharedKey)(shared), nil
+	// This is crypto_box_beforenm of NaCl.
+	salsa.HSalsa20(&shared, new([16]byte), &shared, &salsa.Sigma)
+	return (*SharedKey)(&shared), nil
 }
 
 // Seal returns content in an Envelope with a new nonce.
 func (k *SharedKey) Seal(content codec.Value) (envelope Envelope) {
 	rand.Read(envelope.Nonce[:])
-	envelope.Box = box.SealAfterPrecomputation(nil, codec.Append(nil, content), (*[24]byte)(&envelope.Nonce), (*[32]byte)(k))
+	envelope.Box = secretbox.Seal(nil, codec.Append(nil, content), (*[24]byte)(&envelope.Nonce), (*[32]byte)(k))
 	return envelope
 }
 
 // Open decodes envelope into content, which does not alias it.
 func (k *SharedKey) Open(envelope *Envelope, content codec.Value) error {
-	encoded, isAuthentic := box.OpenAfterPrecomputation(nil, envelope.Box, (*[24]byte)(&envelope.Nonce), (*[32]byte)(k))
+	encoded, isAuthentic := secretbox.Open(nil, envelope.Box, (*[24]byte)(&envelope.Nonce), (*[32]byte)(k))
 	if !isAuthentic {
 		return ErrEnvelope
 	}

@@ -4,8 +4,6 @@ import (
 	"crypto/rand"
 	"fmt"
 
-	"golang.org/x/crypto/curve25519"
-
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -18,7 +16,7 @@ import (
 func GenerateTitleKeyPair(generator protocol.TitleGenerator) (*KeyPair, error) {
 	keyPair := new(KeyPair)
 	rand.Read(keyPair.private[:])
-	public, err := curve25519.X25519(keyPair.private[:], generator[:])
+	public, err := keyPair.multiplyPoint(generator)
 	if err != nil {
 		return nil, fmt.Errorf("title generator %x: %w", generator[:], err)
 	}
