@@ -9,6 +9,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/authority"
+	"github.com/novellastream/chunkpay/internal/config/keystore"
 )
 
 func init() {
@@ -23,7 +24,8 @@ func newRenewCertificateCommand() *cobra.Command {
 		Short:   "Replace the TLS key and certificate of nodes",
 		Long: "Replace keys/NAME.key and keys/NAME.crt. NAME is broker-ID, gateway-ID, or public for the\n" +
 			"certificate that gateways show to viewers. Running nodes use the files once they are copied there.\n" +
-			"The name ticket replaces the secret of TLS session tickets, which a gateway reads at its start.\n" +
+			"The name ticket replaces the secret of TLS session tickets, which a gateway reads at its start,\n" +
+			"and with it the key that `chunkpay gateway-key` prints.\n" +
 			"The old certificate stays valid until `chunkpay rotate-authority` has replaced the authority.",
 		Example: "  chunkpay renew-certificate broker-1 gateway-1 public",
 		Args:    cobra.MinimumNArgs(1),
@@ -37,6 +39,9 @@ func newRenewCertificateCommand() *cobra.Command {
 					return err
 				}
 				fmt.Fprintf(command.OutOrStdout(), "Renewed keys/%s.*\n", name)
+				if name == keystore.TicketName {
+					fmt.Fprintln(command.OutOrStdout(), "Once all gateways have restarted, give viewers the new output of `chunkpay gateway-key`.")
+				}
 			}
 			return nil
 		},

@@ -98,8 +98,8 @@ func EnsureNodeCertificate(cluster *config.Cluster, identity config.Identity) er
 
 // RenewCertificate replaces the key and certificate of a node, such as
 // "broker-2", or with the name "public" those that gateways show to viewers. The
-// name "ticket" replaces the secret of their TLS session tickets. The previous
-// files stay, with the suffix ".old".
+// name "ticket" replaces the secret of their TLS session tickets, and with it the
+// gateway key. The previous files stay, with the suffix ".old".
 func RenewCertificate(cluster *config.Cluster, name string) error {
 	var issue func() error
 	switch name {
@@ -123,6 +123,11 @@ func RenewCertificate(cluster *config.Cluster, name string) error {
 	// Without the authority's key, the files must stay where they are.
 	if _, _, err := loadIssuingAuthority(cluster); err != nil {
 		return err
+	}
+	if name == keystore.TicketName {
+		if err := cluster.KeepGatewayKey(); err != nil {
+			return err
+		}
 	}
 	if err := renameKeyPair(cluster, name); err != nil {
 		return err

@@ -48,6 +48,10 @@ func listPatterns(cluster *config.Cluster, node config.Identity) []string {
 	case config.RoleGateway:
 		patterns = appendLocalFiles(patterns, cluster.Login.JWKS, cluster.Gateway.NetworkList)
 		patterns = appendLocalFiles(patterns, cluster.Gateway.NetworkDatabases...)
+		previousKey := "keys/" + keystore.PreviousGatewayName + ".key"
+		if _, err := os.Stat(cluster.ResolvePath(previousKey)); err == nil {
+			patterns = append(patterns, previousKey)
+		}
 		return append(patterns, ownKey+".key", ownKey+".crt", "keys/public.key", "keys/public.crt", "keys/account.key", "keys/ticket.key")
 	case config.RoleOrigin:
 		return append(patterns, "keys/publisher.pub", entitlementKeyPattern)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io/fs"
 
+	"github.com/novellastream/chunkpay/internal/base/durable"
 	"github.com/novellastream/chunkpay/protocol/loginseal"
 )
 
@@ -48,6 +49,16 @@ func (s Store) LoadGatewayKeys() ([]*loginseal.PrivateKey, error) {
 	}
 	previous, err := loginseal.DeriveKey(seed)
 	return []*loginseal.PrivateKey{current, previous}, err
+}
+
+// KeepGatewayKey stores the current gateway key as the previous one. It precedes the replacement of the ticket key.
+// A ticket key that is missing or damaged has no gateway key to keep.
+func (s Store) KeepGatewayKey() error {
+	seed, err := s.deriveGatewaySeed()
+	if err != nil {
+		return nil //nolint:nilerr // The replacement repairs that file.
+	}
+	return durable.WriteSecret(s.KeyFiles().ResolvePath(PreviousGatewayName+".key"), encodeSecret(seed))
 }
 
 // LoadGatewayPublicKey returns the key to which viewers seal their logins, or nil if the directory has no ticket key.
