@@ -57,6 +57,8 @@ const (
 	CodeDisabled
 	CodePriceChanged
 	CodeAlreadyPurchased
+	CodeIssuanceLimit
+	CodeReversed
 )
 
 var codeTexts = [256]struct{ name, description string }{
@@ -96,6 +98,8 @@ var codeTexts = [256]struct{ name, description string }{
 	CodeDisabled:           {"disabled", "peer delivery is switched off for the account"},
 	CodePriceChanged:       {"price_changed", "the price differs from the one in the purchase"},
 	CodeAlreadyPurchased:   {"already_purchased", "the account has made another purchase since the state was read"},
+	CodeIssuanceLimit:      {"issuance_limit", "the amount exceeds the deposit limit or the daily limit"},
+	CodeReversed:           {"reversed", "the deposit's batch was reversed"},
 }
 
 // Retryable reports whether the same request may succeed later.
