@@ -17,7 +17,7 @@ func init() { registerCommand(newDepositCommand) }
 
 func newDepositCommand() *cobra.Command {
 	var deposit admin.Deposit
-	var csvPath string
+	var csvImport depositImport
 	command := &cobra.Command{
 		Use:     "deposit (ACCOUNT AMOUNT | --csv FILE)",
 		GroupID: groupMoney,
@@ -25,8 +25,10 @@ func newDepositCommand() *cobra.Command {
 		Long: "Credit accounts, once for each billing reference. Amounts are in micro-credits. An allowance is\n" +
 			"topped up to the amount; cash and promo are added.\n\n" +
 			"A CSV file has the columns account, amount, class and reference, and optionally disputable and expires.\n" +
-			"All of it is checked before any deposit is sent, and importing it again credits nothing twice.",
-		Example: "  chunkpay deposit alice 5000000 --class allowance --reference invoice-1041\n  chunkpay deposit --csv march.csv",
+			"All of it is checked before any deposit is sent, and importing it again credits nothing twice.\n" +
+			"An import prints its totals and the ID of its batch, with which `chunkpay batch reverse` undoes it.",
+		Example: "  chunkpay deposit alice 5000000 --class allowance --reference invoice-1041\n  chunkpay deposit --csv march.csv --dry-run\n" +
+			"  chunkpay deposit --csv march.csv --expected-total 5760000000000",
 	}
 	flags := command.Flags()
 	flags.TextVar(&deposit.Class, "class", payword.Cash, "credit `class`: cash, allowance or promo")
@@ -36,16 +38,18 @@ func newDepositCommand() *cobra.Command {
 		deposit.ExpiresAt, err = depositcsv.ParseExpiry(text)
 		return err
 	})
-	flags.StringVar(&csvPath, "csv", "", "import the deposits in this `file`")
+	csvImport.addFlags(command)
 	hasExactNumbers := addExactNumbersFlag(command)
 	command.MarkFlagsMutuallyExclusive("csv", "class")
 	command.MarkFlagsMutuallyExclusive("csv", "reference")
 	return configureAdminCommand(command, func(client *adminclient.Client, arguments []string) error {
 		switch {
-		case csvPath != "" && len(arguments) == 0:
+		case csvImport.path != "" && len(arguments) == 0:
 			options := depositcsv.Options{Disputable: deposit.Disputable, ExpiresAt: deposit.ExpiresAt, HasExactNumbers: *hasExactNumbers}
-			return importDeposits(command, client, csvPath, options)
-		case csvPath == "" && len(arguments) == 2:
+			return csvImport.importDeposits(client, options)
+		case csvImport.path == "" && (flags.Changed("dry-run") || flags.Changed("expected-total")):
+			return errors.New("--dry-run and --expected-total need --csv FILE")
+		case csvImport.path == "" && len(arguments) == 2:
 			return sendDeposit(command, client, deposit, arguments[0], arguments[1])
 		}
 		return errors.New("deposit takes either ACCOUNT and AMOUNT, or --csv FILE")

@@ -10,17 +10,20 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/novellastream/chunkpay/internal/admin"
-	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/admin/depositcsv"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
 // importConcurrency is the number of requests that an import has in flight.
 const importConcurrency = 6
+
+// wholeFileCodes have one cause for most rows of a file, so only maxPrintedRefusals of their rows are printed.
+var wholeFileCodes = []protocol.Code{protocol.CodeIssuanceLimit, protocol.CodeReversed}
+
+const maxPrintedRefusals = 10
 
 type importSummary struct {
 	AppliedCount   int          `json:"applied_count"`
@@ -38,36 +41,22 @@ type refusedRow struct {
 	Code protocol.Code `json:"code"`
 }
 
-func importDeposits(command *cobra.Command, client *adminclient.Client, path string, options depositcsv.Options) error {
-	summary := &importSummary{Refused: []refusedRow{}, send: func(ctx context.Context, rows []depositcsv.Row) ([]admin.Result, error) {
-		deposits := make([]admin.Deposit, len(rows))
-		for index, row := range rows {
-			deposits[index] = row.Deposit
-		}
-		return client.Deposit(ctx, deposits)
-	}}
-	if err := summary.importFile(command.Context(), path, options); err != nil {
-		return err
-	}
-	err := printResult(command, summary, func(output io.Writer) {
-		summary.printRefusals(output)
-		fmt.Fprintf(output, "Applied %d deposits; %d were deposited before.\n", summary.AppliedCount, summary.DuplicateCount)
-	})
-	return cmp.Or(err, summary.checkRefusals(path))
-}
-
-// importFile validates all of the file at path, and then sends its rows.
-func (s *importSummary) importFile(ctx context.Context, path string, options depositcsv.Options) error {
+// openImportFile validates all of the file at path. The caller must close the result.
+func openImportFile(path string, options depositcsv.Options) (*depositcsv.File, error) {
 	input, err := os.Open(path)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer input.Close()
 	file, err := depositcsv.Open(input, options)
 	if err != nil {
-		return fmt.Errorf("%s: %w (nothing was imported)", path, err)
+		return nil, fmt.Errorf("%s: %w (nothing was imported)", path, err)
 	}
-	defer file.Close()
+	return file, nil
+}
+
+// importFile sends the rows of file, which was read from path.
+func (s *importSummary) importFile(ctx context.Context, path string, file *depositcsv.File) error {
 	if err := s.sendFile(ctx, file); err != nil {
 		return fmt.Errorf("%s is partly imported, and importing it again is safe: %w", path, err)
 	}
@@ -75,9 +64,19 @@ func (s *importSummary) importFile(ctx context.Context, path string, options dep
 	return nil
 }
 
+// printRefusals prints each refused row, but only the first ones with each of wholeFileCodes.
 func (s *importSummary) printRefusals(output io.Writer) {
+	counts := map[protocol.Code]int{}
 	for _, row := range s.Refused {
-		fmt.Fprintf(output, "line %d: %v\n", row.Line, admin.Result{Code: row.Code}.Err())
+		counts[row.Code]++
+		if counts[row.Code] <= maxPrintedRefusals || !slices.Contains(wholeFileCodes, row.Code) {
+			fmt.Fprintf(output, "line %d: %v\n", row.Line, admin.Result{Code: row.Code}.Err())
+		}
+	}
+	for _, code := range wholeFileCodes {
+		if counts[code] > maxPrintedRefusals {
+			fmt.Fprintf(output, "%d more rows were refused with %v; --json lists them.\n", counts[code]-maxPrintedRefusals, code)
+		}
 	}
 }
 

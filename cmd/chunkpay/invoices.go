@@ -50,7 +50,12 @@ func newPayInvoicesCommand() *cobra.Command {
 			},
 		}
 		options := depositcsv.Options{HasInvoices: true, HasExactNumbers: *hasExactNumbers}
-		if err := summary.importFile(command.Context(), arguments[0], options); err != nil {
+		file, err := openImportFile(arguments[0], options)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if err := summary.importFile(command.Context(), arguments[0], file); err != nil {
 			return err
 		}
 		slices.SortFunc(paid, func(a, b depositcsv.Row) int { return cmp.Compare(a.Line, b.Line) })

@@ -23,12 +23,12 @@ func newSettingsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "settings",
 		GroupID: groupCluster,
-		Short:   "Show or change prices, windows, the rollout and the leader zones",
-		Long: "Show or change the replicated settings. A change of prices or windows succeeds once every shard has it.\n" +
+		Short:   "Show or change prices, windows, limits, the rollout and the leader zones",
+		Long: "Show or change the replicated settings. A change of prices, windows or limits succeeds once every shard has it.\n" +
 			"Open chains keep their price, fee and windows. Amounts are in micro-credits.\n\n" +
 			"With the admin key, --rollout also lowers the rollout while the ledger is down.",
 		Example: "  chunkpay settings\n  chunkpay settings --price 120 --fee 12\n  chunkpay settings --rollout 25\n" +
-			"  chunkpay settings --leader-zones a,b",
+			"  chunkpay settings --leader-zones a,b\n  chunkpay settings --deposit-limit 100000000 --daily-limit 200000000000000",
 		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
@@ -41,6 +41,8 @@ func newSettingsCommand() *cobra.Command {
 	redemptionWindow := flags.Duration("redemption-window", 0, "further time in which its tokens can be redeemed")
 	epochLength := flags.Duration("epoch-length", 0, "interval in which the chains that are sealed together are opened")
 	leaderZones := flags.StringSlice("leader-zones", nil, "`zones` whose brokers lead shards and track titles, best first, or \"none\"")
+	depositLimit := addLimitFlag(command, "deposit-limit", "one deposit or adjustment may request")
+	dailyLimit := addLimitFlag(command, "daily-limit", "deposits and adjustments may credit in one UTC day")
 	command.MarkFlagsMutuallyExclusive("force", "rollout")
 	// In the API, 0 keeps the current value.
 	convertWindow := func(window *time.Duration) uint32 { return max(1, admin.NewWindows(*window, 0, 0).SpendWindowSeconds) }
@@ -52,6 +54,8 @@ func newSettingsCommand() *cobra.Command {
 		"redemption-window": func(s *admin.Settings) { s.RedemptionWindowSeconds = convertWindow(redemptionWindow) },
 		"epoch-length":      func(s *admin.Settings) { s.EpochLengthSeconds = convertWindow(epochLength) },
 		"leader-zones":      func(s *admin.Settings) { s.LeaderZones = parseLeaderZones(*leaderZones) },
+		"deposit-limit":     func(s *admin.Settings) { s.DepositLimit = depositLimit },
+		"daily-limit":       func(s *admin.Settings) { s.DailyLimit = dailyLimit },
 		"retire-key":        func(s *admin.Settings) { s.RemoveKey(*retiredKey) },
 	}
 	return configureAdminCommand(command, func(client *adminclient.Client, _ []string) (err error) {
@@ -130,12 +134,15 @@ func printSettings(output io.Writer, settings *admin.Settings) {
 	}
 	spendWindow, redemptionWindow, epochLength := settings.GetDurations()
 	fmt.Fprintf(output, "windows        spend %v, redemption %v, epoch %v\n", spendWindow, redemptionWindow, epochLength)
+	if limits, exist := settings.GetIssuanceLimits(); exist {
+		fmt.Fprintf(output, "deposit limit  %s\ndaily limit    %s\n", formatLimit(limits.Deposit), formatLimit(limits.Daily))
+	}
 	fmt.Fprintf(output, "signing key    %d of %v\ngateways       %s\n", settings.KeyID, keyIDs, strings.Join(settings.Gateways, " "))
 	if len(settings.LeaderZones) > 0 {
 		fmt.Fprintf(output, "leader zones   %s\n", strings.Join(settings.LeaderZones, ","))
 	}
 	if settings.IsPending {
-		fmt.Fprintln(output, "pending        a shard may still use earlier prices, windows or an earlier signing key")
+		fmt.Fprintln(output, "pending        a shard may still use earlier prices, windows, limits or an earlier signing key")
 	}
 }
 

@@ -281,6 +281,54 @@ paths:
           description: Success.
           content: {application/json: {schema: {$ref: '#/components/schemas/Results'}}}
         default: {$ref: '#/components/responses/Failure'}
+  /v1/issuance:
+    get:
+      operationId: getIssuance
+      summary: Read the limits, and what the current UTC day has issued
+      x-roles: [billing, operator]
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Issuance'}}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/batches:
+    get:
+      operationId: listBatches
+      summary: List the latest 100 batches of deposits, newest first
+      x-roles: [billing]
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Batches'}}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/batches/{id}:
+    parameters:
+    - {name: id, in: path, required: true, schema: {$ref: '#/components/schemas/BatchID'}}
+    get:
+      operationId: getBatch
+      summary: Read what a batch has credited
+      x-roles: [billing]
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Batch'}}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/batches/{id}/reverse:
+    parameters:
+    - {name: id, in: path, required: true, schema: {$ref: '#/components/schemas/BatchID'}}
+    post:
+      operationId: reverseBatch
+      summary: Reverse a part of a batch, and call again with its next_cursor until it has none
+      x-roles: [billing]
+      parameters: [{$ref: '#/components/parameters/CallID'}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: '#/components/schemas/ReversalRequest'}}}
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Reversal'}}}
+        default: {$ref: '#/components/responses/Failure'}
   /v1/periods/{period}/close:
     parameters:
     - {name: period, in: path, required: true, schema: {type: integer, format: int64}}
@@ -469,6 +517,58 @@ components:
         reference: {type: string, minLength: 1, maxLength: 255, description: Unique in the cluster.}
         disputable: {type: boolean, description: Allows a chargeback.}
         expires_at: {type: string, format: date-time, description: The unused rest of a promo deposit is then taken back.}
+        batch: {$ref: '#/components/schemas/BatchID'}
+    BatchID:
+      type: string
+      pattern: '^[0-9a-fA-F]{16}$'
+      description: Any value but zero that the caller draws for a group of deposits. A deposit belongs to the batch that first used its reference.
+    Batches:
+      type: object
+      additionalProperties: false
+      required: [batches]
+      properties:
+        batches: {type: array, items: {$ref: '#/components/schemas/Batch'}, maxItems: 100}
+    Batch:
+      type: object
+      additionalProperties: false
+      required: [id, started_at_ms, operator, row_count, credited, reversed_row_count, reversed]
+      description: '`reversed` is the part of `credited` whose rows a reversal has processed, whatever it could take of them.'
+      properties:
+        id: {$ref: '#/components/schemas/BatchID'}
+        started_at_ms: {type: integer, format: int64}
+        reversed_at_ms: {type: integer, format: int64, description: Present once a reversal has started.}
+        operator: {type: string, description: The actor of the first deposit.}
+        row_count: {type: integer, format: int64}
+        credited: {$ref: '#/components/schemas/ClassAmounts'}
+        reversed_row_count: {type: integer, format: int64, description: The reversal is complete when this equals row_count.}
+        reversed: {$ref: '#/components/schemas/ClassAmounts'}
+    ReversalRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        cursor: {type: string, description: 'Omitted in the first call, and then the last next_cursor.'}
+    Reversal:
+      type: object
+      additionalProperties: false
+      required: [row_count, amount, pending, shortfall, skipped]
+      description: The current outcome of the rows in this part, whichever call has reversed them.
+      properties:
+        row_count: {type: integer, format: int64}
+        amount: {type: integer, format: int64, description: Has been taken.}
+        pending: {type: integer, format: int64, description: 'In escrow, and taken as far as it is refunded.'}
+        shortfall: {type: integer, format: int64, description: Already spent or corrected. It is not taken.}
+        skipped: {type: integer, format: int64, description: The credit of deposits that were charged back or had expired.}
+        next_cursor: {type: string}
+    Issuance:
+      type: object
+      additionalProperties: false
+      required: [deposit_limit, daily_limit, day_start, issued, refused_count]
+      properties:
+        deposit_limit: {type: integer, format: int64, description: 0 is no limit.}
+        daily_limit: {type: integer, format: int64, description: 0 is no limit.}
+        day_start: {type: string, format: date-time}
+        issued: {type: integer, format: int64, description: What deposits and positive adjustments have credited since day_start.}
+        refused_count: {type: integer, format: int64, description: The items that a limit has refused since day_start.}
     BillAmounts:
       type: object
       additionalProperties: false
@@ -858,7 +958,7 @@ components:
         rollout_percent: {type: integer, format: int64}
         rollout_limit: {type: integer, format: int64, description: Present while a signed order holds the rollout below rollout_percent. A change ignores it.}
         rollout_set_at_ms: {type: integer, format: int64, description: 'Signed rollout orders up to this Unix time are lifted. It never falls, is at most 100 years ahead, and a change of rollout_percent raises it.'}
-        pending: {type: boolean, description: 'Present while a shard may still use earlier prices, windows or an earlier signing key. A change ignores it.'}
+        pending: {type: boolean, description: 'Present while a shard may still use earlier prices, windows, limits or an earlier signing key. A change ignores it.'}
         gateways: {type: array, items: {type: string}}
         brokers: {type: array, items: {$ref: '#/components/schemas/BrokerAddress'}}
         leader_zones:
@@ -866,6 +966,8 @@ components:
           items: {type: string}
           maxItems: 8
           description: The zones whose brokers lead shards and track titles, best first. If omitted, it stays unchanged. An empty list removes it.
+        deposit_limit: {type: integer, format: int64, minimum: 0, description: 'The most that one deposit or adjustment may request, or 0 for no limit. If omitted, it stays unchanged. Absent until every broker is upgraded.'}
+        daily_limit: {type: integer, format: int64, minimum: 0, description: The same for what all of them may credit in one UTC day.}
         spend_window_s: {type: integer, format: int64, description: 'At least 300. If omitted, it stays unchanged, like the next two.'}
         redemption_window_s: {type: integer, format: int64, description: At least 3600.}
         epoch_length_s: {type: integer, format: int64}
@@ -1002,7 +1104,7 @@ components:
       enum: [ok, unknown, unavailable, overloaded, rate_limited, unknown_key, not_leader, gateway_full, login_expired, malformed, too_large, unsupported_version,
         unauthenticated, forbidden, not_found, invalid_argument, conflict, unknown_session, stale_sequence, insufficient_funds, escrow_limit, overflow,
         bad_tag, bad_token, already_final, expired, chain_lost, bill_limit, frozen, in_debt, dispute_limit, peer_gone, not_entitled, disabled,
-        price_changed, already_purchased]
+        price_changed, already_purchased, issuance_limit, reversed]
     Error:
       type: object
       additionalProperties: false

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -37,7 +38,7 @@ type Settings struct {
 	RolloutSetAtMillis int64 `json:"rollout_set_at_ms,omitempty"`
 	// RolloutLimit is set while a signed order holds the rollout below RolloutPercent. It is not stored.
 	RolloutLimit *uint8 `json:"rollout_limit,omitempty"`
-	// IsPending is true while a shard may still use earlier prices, windows or an earlier signing key. It is not stored.
+	// IsPending is true while a shard may still use earlier prices, windows, limits or an earlier signing key. It is not stored.
 	IsPending bool `json:"pending,omitempty"`
 	// Gateways holds the host:port of each gateway that viewers may choose.
 	Gateways []string `json:"gateways"`
@@ -47,7 +48,19 @@ type Settings struct {
 	// LeaderZones lists the zones whose brokers lead the shards and track the titles, the most preferred first.
 	// In a change, nil keeps the current list, and an empty one removes it.
 	LeaderZones []string `json:"leader_zones,omitzero"`
+	// DepositLimit and DailyLimit are the op.IssuanceLimits, in which 0 is no limit. Both are nil until every broker
+	// is upgraded. In a change, nil keeps the current value.
+	DepositLimit *int64 `json:"deposit_limit,omitzero"`
+	DailyLimit   *int64 `json:"daily_limit,omitzero"`
 	Windows
+}
+
+// GetIssuanceLimits returns false until every broker is upgraded.
+func (s *Settings) GetIssuanceLimits() (limits op.IssuanceLimits, exist bool) {
+	if s.DepositLimit == nil || s.DailyLimit == nil {
+		return limits, false
+	}
+	return op.IssuanceLimits{Deposit: *s.DepositLimit, Daily: *s.DailyLimit}, true
 }
 
 // MaxLeaderZones is the limit on Settings.LeaderZones.
@@ -117,6 +130,9 @@ func (s *Settings) Validate() error {
 	require(len(s.Gateways) <= protocol.MaxDirectoryGateways, "gateways has %d addresses, maximum %d", len(s.Gateways), protocol.MaxDirectoryGateways)
 	require(len(s.Brokers) <= wire.MaxBrokers, "brokers has %d entries, maximum %d", len(s.Brokers), wire.MaxBrokers)
 	require(len(s.LeaderZones) <= MaxLeaderZones, "leader_zones has %d zones, maximum %d", len(s.LeaderZones), MaxLeaderZones)
+	if limits, exist := s.GetIssuanceLimits(); exist {
+		errs = append(errs, validateAmount("deposit_limit", limits.Deposit, 0), validateAmount("daily_limit", limits.Daily, 0))
+	}
 	for index, zone := range s.LeaderZones {
 		require(zone != "" && !slices.Contains(s.LeaderZones[:index], zone), "leader zone %q is empty or repeated", zone)
 	}

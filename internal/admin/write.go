@@ -117,9 +117,11 @@ func (r Result) Err() error {
 
 // defaultRefusalMessages replaces the descriptions that speak of logins, chains and sessions.
 var defaultRefusalMessages = map[protocol.Code]string{
-	protocol.CodeNotFound: "the ledger has no such account",
-	protocol.CodeExpired:  "the expiry of the deposit has already passed",
-	protocol.CodeConflict: "the reference is a used number in another spelling, or was used with another account or other values",
+	protocol.CodeNotFound:      "the ledger has no such account",
+	protocol.CodeExpired:       "the expiry of the deposit has already passed",
+	protocol.CodeConflict:      "the reference is a used number in another spelling, or was used with another account or other values",
+	protocol.CodeReversed:      "the reference belongs to a batch that was reversed, so a new deposit needs a new reference",
+	protocol.CodeIssuanceLimit: "the amount exceeds the deposit limit or the rest of the daily limit, which an operator can raise with `chunkpay settings`",
 }
 
 // ValidateAccount returns an error unless subject can name an account.

@@ -24,6 +24,8 @@ type Deposit struct {
 	Disputable bool `json:"disputable,omitempty"`
 	// ExpiresAt is the time at which the unused rest of a promo deposit is taken back.
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	// Batch, if set, gets the deposit as a row, unless the reference was used before.
+	Batch op.BatchID `json:"batch,omitzero"`
 }
 
 var depositRoute = defineWriteRoute[Deposit]("/v1/deposits", auth.RoleBilling).withOptionalCallID()
@@ -48,10 +50,16 @@ func (d Deposit) Validate() error {
 // BuildOperation implements Write.
 func (d Deposit) BuildOperation(account payword.AccountID) (op.Operation, op.Note) {
 	reference, note := op.HashReference(d.Reference), op.Note{Reference: d.Reference}
-	if !d.ExpiresAt.IsZero() {
+	deposit := op.Deposit{Account: account, Reference: reference, Amount: d.Amount, Class: d.Class, Disputable: d.Disputable}
+	switch expires := !d.ExpiresAt.IsZero(); {
+	case d.Batch != 0 && expires:
+		return &op.DepositInBatch{Deposit: deposit, Batch: d.Batch, Expires: true, ExpiresAt: d.ExpiresAt.Unix()}, note
+	case d.Batch != 0:
+		return &op.DepositInBatch{Deposit: deposit, Batch: d.Batch}, note
+	case expires:
 		return &op.DepositExpiring{Account: account, Reference: reference, Amount: d.Amount, ExpiresAt: d.ExpiresAt.Unix()}, note
 	}
-	return &op.Deposit{Account: account, Reference: reference, Amount: d.Amount, Class: d.Class, Disputable: d.Disputable}, note
+	return new(deposit), note
 }
 
 // BillAmount sets the most that an account may spend on its bill in a period.
@@ -93,7 +101,7 @@ type Chargeback struct {
 var chargebackRoute = defineWriteRoute[Chargeback]("/v1/chargebacks", auth.RoleBilling).withRefusalMessages(map[protocol.Code]string{
 	protocol.CodeNotFound:        "the account has no deposit with this reference",
 	protocol.CodeForbidden:       "the deposit is not disputable; correct it with an adjustment",
-	protocol.CodeInvalidArgument: "the amount exceeds that of the deposit",
+	protocol.CodeInvalidArgument: "the amount exceeds that of the deposit, less what the reversal of its batch takes",
 })
 
 // Route implements Write.

@@ -16,7 +16,7 @@ func (b *broker) newRegistry() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(
 		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), b.node.Collector(),
-		stateCollector{b},
+		stateCollector{b}, creditCollector{b.shards},
 	)
 	prefixed := prometheus.WrapRegistererWithPrefix(metricPrefix, registry)
 	prefixed.MustRegister(append(b.pipeline.Collectors(), b.control.Collectors()...)...)

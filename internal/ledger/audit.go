@@ -31,6 +31,10 @@ type Report struct {
 	AccountEscrow  int64        `json:"account_escrow"`
 	ChainEscrow    ClassAmounts `json:"chain_escrow"`
 	OpenChainCount int64        `json:"open_chain_count"`
+	// Batches is summed over the batches, and InconsistentBatchCount counts those whose reversal does not fit their rows.
+	Batches                BatchTotals `json:"batches"`
+	InconsistentBatchCount int64       `json:"inconsistent_batch_count"`
+	Issuance               Issuance    `json:"issuance"`
 	// Counterparts is indexed by shard.
 	Counterparts []CounterpartReport `json:"peers"`
 }
@@ -47,10 +51,10 @@ type CounterpartReport struct {
 	WrittenOffTokens int64 `json:"written_off_tokens,omitempty"`
 }
 
-// ReportCounterparts returns a report with only Shard and Counterparts, which is all that the
+// ReportCounterparts returns a report with only Shard, Issuance and Counterparts, which is all that the
 // first round of [Audit] needs. It scans no account.
 func (s *Snapshot) ReportCounterparts() Report {
-	report := Report{Shard: s.id}
+	report := Report{Shard: s.id, Issuance: s.readIssuance()}
 	for index := range s.counterparts {
 		report.Counterparts = append(report.Counterparts, s.counterparts[index].buildReport())
 	}
@@ -78,6 +82,7 @@ func (s *Snapshot) Report() Report {
 	for index := range s.counterparts {
 		report.addEscrow(&s.counterparts[index])
 	}
+	s.addBatches(&report)
 	report.InconsistentFundsCount = s.countInconsistentFunds(report.ChainEscrow.Promo)
 	return report
 }
@@ -144,6 +149,7 @@ func Audit(first, second []Report) AuditResult {
 	for payer := range second {
 		for payee := range second {
 			result.checkPair(first, second, payer, payee)
+			result.checkLoan(first, second, payer, payee)
 			writtenOff += second[payee].Counterparts[payer].WrittenOff
 		}
 	}
@@ -160,6 +166,7 @@ func AuditEachShard(reports []Report) AuditResult {
 	for index := range reports {
 		report := &reports[index]
 		result.checkShard(report)
+		result.checkIssuance(report)
 		result.AccountCount += report.AccountCount
 		result.OpenChainCount += report.OpenChainCount
 		result.Totals.Add(report.Totals)

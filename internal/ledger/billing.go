@@ -35,6 +35,11 @@ type billingState struct {
 	freeBillingRecordNumber uint32
 	// timelines is keyed by account ID. A snapshot shares its elements.
 	timelines map[[16]byte]*timeline
+
+	// These are empty before op.Version5. batchRows has the rows since the last spill.
+	issuance  Issuance
+	batches   keyedTable[depositBatch]
+	batchRows table[batchRow]
 }
 
 // registerBillingHandler is registerHandler for a method of billing.

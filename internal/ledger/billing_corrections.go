@@ -36,6 +36,10 @@ func (b billing) adjustDeposits(adjust *op.Adjust, result *Result) protocol.Code
 	if !exists {
 		return protocol.CodeNotFound
 	}
+	if code := b.checkIssuance(adjust.Amount, adjust.Amount); code != protocol.CodeOK {
+		return code
+	}
+	b.recordIssuance(adjust.Amount, adjust.Amount)
 	record.credited = adjust.Amount
 	result.Amount = adjust.Amount
 	b.storeRecord(adjust, accountIndex, record)

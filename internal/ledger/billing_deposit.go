@@ -28,6 +28,8 @@ const (
 	flagChargedBack
 	// flagInBillingHistory marks a disputable deposit from op.Version4, whose billingRecord may have been dropped since.
 	flagInBillingHistory
+	// flagReversed marks a deposit that the reversal of its batch has processed.
+	flagReversed
 )
 
 // referenceClaim is a fingerprint of the account that a Reference belongs to.
@@ -82,6 +84,10 @@ func (b billing) checkRepeat(operation op.Referenced, expected *depositRecord, r
 	if row.key != *operation.RoutingKey() || record.kind != expected.kind || record.requested != expected.requested ||
 		record.class != expected.class || record.flags&flagDisputable != expected.flags {
 		return protocol.CodeConflict, true
+	}
+	if record.flags&flagReversed != 0 && !b.isWriteRecorded() {
+		// A corrected file may repeat this row, and must not be told that the account has its credit.
+		return protocol.CodeReversed, true
 	}
 	result.Duplicate, result.Amount, result.Balance = !b.isWriteRecorded(), record.credited, b.readBalance(&row.value)
 	return protocol.CodeOK, true
@@ -150,17 +156,16 @@ func (b billing) depositCredit(deposit *op.Deposit, result *Result) protocol.Cod
 	if b.wouldOverflow(deposit.Amount) {
 		return protocol.CodeOverflow
 	}
-	accountIndex, row := b.ensureAccount(&deposit.Account)
-	allowance, followsDisputable := int64(0), b.hasDisputableDeposit(&row.value)
+	var allowance int64
 	if deposit.Class == payword.Allowance {
-		// Escrow counts, or an allowance could be carried over inside open chains.
-		allowance = b.computeRetainedAllowance(row)
-		if b.version == op.Version3 {
-			// The refunds of a debtor repay its debt.
-			allowance = max(0, allowance-b.readDebt(&row.value))
-		}
+		allowance = b.computeCountedAllowance(&deposit.Account)
 		record.credited = max(0, deposit.Amount-allowance)
 	}
+	if code := b.checkIssuance(deposit.Amount, record.credited); code != protocol.CodeOK {
+		return code
+	}
+	accountIndex, row := b.ensureAccount(&deposit.Account)
+	followsDisputable := b.hasDisputableDeposit(&row.value)
 	if deposit.Disputable {
 		if !b.reserveDisputable(b.ensureExtension(&row.value), record.credited) {
 			return protocol.CodeDisputeLimit
@@ -180,6 +185,7 @@ func (b billing) depositCredit(deposit *op.Deposit, result *Result) protocol.Cod
 		}
 	}
 	b.storeRecord(deposit, accountIndex, record)
+	b.recordIssuance(deposit.Amount, record.credited)
 	*b.totals.Deposited.Of(deposit.Class) += record.credited
 	event := Event{Kind: EventDeposited, Class: deposit.Class, Amount: record.credited}
 	if deposit.Class == payword.Allowance {
@@ -189,6 +195,22 @@ func (b billing) depositCredit(deposit *op.Deposit, result *Result) protocol.Cod
 	b.addDeposit(accountIndex, step)
 	result.Amount, result.Balance = record.credited, b.readBalance(&row.value)
 	return protocol.CodeOK
+}
+
+// computeCountedAllowance returns what a top-up of account counts towards its level. It creates no account.
+func (b billing) computeCountedAllowance(account *payword.AccountID) int64 {
+	accountIndex, exists := b.accounts.findRow((*[16]byte)(account))
+	if !exists {
+		return 0
+	}
+	row := b.accounts.editRow(&b.versions, accountIndex)
+	// Escrow counts, or an allowance could be carried over inside open chains.
+	allowance := b.computeRetainedAllowance(row)
+	if b.version == op.Version3 {
+		// The refunds of a debtor repay its debt.
+		return max(0, allowance-b.readDebt(&row.value))
+	}
+	return allowance
 }
 
 // computeRetainedAllowance returns the allowance with its escrow, less what lots are about to take.

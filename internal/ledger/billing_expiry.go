@@ -35,6 +35,10 @@ func (b billing) depositExpiring(deposit *op.DepositExpiring, result *Result) pr
 	case b.wouldOverflow(deposit.Amount):
 		return protocol.CodeOverflow
 	}
+	if code := b.checkIssuance(deposit.Amount, deposit.Amount); code != protocol.CodeOK {
+		return code
+	}
+	b.recordIssuance(deposit.Amount, deposit.Amount)
 	accountIndex, _ := b.ensureAccount(&deposit.Account)
 	record.credited = deposit.Amount
 	result.Amount = deposit.Amount

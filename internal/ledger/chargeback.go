@@ -71,7 +71,9 @@ func (c chargebacks) startChargeback(record *depositRecord, reference Reference)
 	record.flags |= flagChargedBack
 	c.deposits.setRow(&c.versions, reference, *record)
 	c.recordWrite()
-	if c.version >= op.Version4 {
+	if reversal, isReversed := c.findReversal(reference); isReversed {
+		c.chargeReversedDeposit(record, reference, reversal)
+	} else if c.version >= op.Version4 {
 		c.replayChargeback(record, reference)
 	} else {
 		c.reverseDeposit(c.accounts.editRow(&c.versions, record.accountIndex), record, reference)

@@ -17,7 +17,7 @@ func (c chargebacks) raiseChargeback(raise *op.RaiseChargeback, result *Result) 
 	switch {
 	case code != protocol.CodeOK:
 		return code
-	case raise.Total < 0 || raise.Total > record.requested:
+	case raise.Total < 0 || raise.Total > c.computeMaxTotal(&record, raise.Reference):
 		return protocol.CodeInvalidArgument
 	case c.exceedsCounter(c.totals.DebtIncurred, raise.Total):
 		// A top-up that credited nothing has a level that no limit on deposits has counted.

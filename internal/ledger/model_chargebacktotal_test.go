@@ -33,6 +33,9 @@ func (s *simulation) stepRaiseChargeback() {
 	}
 	chargeback := drawElement(s.random, chargebacks)
 	requested := s.finance.requestedAmounts[chargeback.Reference]
+	if adjust := s.batches.adjustments[chargeback.Reference]; adjust != nil {
+		requested += adjust.Amount + decodeReclaim(s.applyRequest(op.Request{Operation: adjust})).Shortfall
+	}
 	excessive := s.applyRequest(op.Request{Operation: buildRaise(chargeback, requested+1)})
 	expectEqual(s.t, "code of a total above the deposit", excessive.Code, protocol.CodeInvalidArgument)
 
@@ -71,7 +74,7 @@ func (s *simulation) stateTrueTotal(chargeback *op.ChargeBack) int64 {
 		raised = stated.raised
 	}
 	result := s.applyRequest(op.Request{Operation: chargeback})
-	if !s.finance.precedesVersion4[chargeback.Reference] {
+	if !s.finance.precedesVersion4[chargeback.Reference] && s.batches.adjustments[chargeback.Reference] == nil {
 		total := result.Amount - raised + decodeReclaim(result).Shortfall
 		result = s.applyRequest(op.Request{Operation: buildRaise(chargeback, total)})
 		expectEqual(s.t, "code of a true total", result.Code, protocol.CodeOK)

@@ -64,6 +64,7 @@ func (s *simulation) startFinanceModel() {
 func (s *simulation) observeEvent(shard uint16, event *Event) {
 	switch event.Kind {
 	case EventSpilled:
+		s.batches.addSpill(shard, event)
 		for key, row := range ListSpilledRows(event.Note) {
 			if _, isUsed := s.spilledRows[key]; isUsed {
 				s.spilledRows[key] = row
@@ -109,7 +110,7 @@ func (s *simulation) drawAmount() int64 { return 1 + s.random.Int64N(300_000) }
 func (s *simulation) stepDeposit() {
 	deposit := &op.Deposit{Account: s.drawDevice().account, Reference: s.makeReference(), Amount: s.drawAmount(), Class: Classes[s.random.IntN(3)]}
 	deposit.Disputable = deposit.Class != payword.Promo
-	result, model := s.sendWrite(deposit), s.accounts[deposit.Account]
+	result, model := s.sendDeposit(deposit, op.DepositInBatch{Deposit: *deposit}), s.accounts[deposit.Account]
 	if result.Code != protocol.CodeOK || result.Amount > deposit.Amount || deposit.Class != payword.Allowance && result.Amount != deposit.Amount {
 		s.t.Fatalf("deposit %+v returned %+v", deposit, result)
 	}
@@ -173,7 +174,8 @@ func (s *simulation) stepLowerAllowance() {
 func (s *simulation) stepDepositExpiring() {
 	deposit := op.DepositExpiring{Account: s.drawDevice().account, Reference: s.makeReference(), Amount: s.drawAmount(), ExpiresAt: s.now.Unix() + 1 + s.random.Int64N(20)}
 	s.finance.expiring[deposit.Reference] = new(deposit)
-	amount := s.sendWrite(&deposit).Amount
+	fields := op.Deposit{Account: deposit.Account, Reference: deposit.Reference, Amount: deposit.Amount, Class: payword.Promo}
+	amount := s.sendDeposit(&deposit, op.DepositInBatch{Deposit: fields, Expires: true, ExpiresAt: deposit.ExpiresAt}).Amount
 	s.accounts[deposit.Account].promo += amount
 	if amount > 0 {
 		s.finance.movements[deposit.Account].addGift(&deposit)
@@ -221,7 +223,9 @@ func (s *simulation) finishReclaims() {
 			expectEqual(s.t, "error of the record", codec.Decode(result.Record, &reclaim), nil)
 		}
 		expectEqual(s.t, "pending amount without escrow", reclaim.Pending, 0)
-		if chargeback, isChargeback := operation.(*op.ChargeBack); isChargeback && !s.finance.precedesVersion4[chargeback.Reference] {
+		if chargeback, isChargeback := operation.(*op.ChargeBack); isChargeback && s.batches.adjustments[chargeback.Reference] != nil {
+			excused[model] += s.checkReversedChargeback(chargeback, result)
+		} else if isChargeback && !s.finance.precedesVersion4[chargeback.Reference] {
 			expectEqual(s.t, "shortfall of a chargeback", reclaim.Shortfall, 0)
 		} else if isChargeback {
 			if stated := s.finance.statedTotals[chargeback.Reference]; stated != nil {

@@ -14,6 +14,10 @@ import (
 func (s *simulation) applyRequest(request op.Request) Result {
 	routingKey := *request.Operation.RoutingKey()
 	shard := s.shards[s.findShard(routingKey)]
+	reversal, isReversal := s.batches.reversals[request.Operation]
+	if isReversal {
+		request.Operation = reversal
+	}
 	if key, hasKey := op.FindReferenceKey(request.Operation); hasKey {
 		row := s.spilledRows[key]
 		if s.spilledRows[key] = row; len(shard.spills) > 0 {
@@ -28,6 +32,9 @@ func (s *simulation) applyRequest(request op.Request) Result {
 		}
 	})
 	expectEqual(s.t, request.Operation.Definition().Name+" is available", result.Code != protocol.CodeUnavailable, s.isSupported(routingKey, request.Operation))
+	if isReversal {
+		result.Amount = -result.Amount
+	}
 	return result
 }
 

@@ -74,6 +74,7 @@ type simulation struct {
 	followers     []*Shard
 	earlierReport []Report
 	finance       financeModel
+	batches       batchModel
 	// acknowledged has each operation that has returned protocol.CodeOK.
 	acknowledged map[*op.Definition]bool
 }
@@ -102,6 +103,7 @@ func newSimulation(t testing.TB, seed uint64) *simulation {
 	}
 	s.allDevices, s.earlierReport = slices.Clone(s.devices), s.collectReports()
 	s.startFinanceModel()
+	s.batches = newBatchModel()
 	clear(s.acknowledged)
 	return s
 }
@@ -158,6 +160,8 @@ func (s *simulation) listSteps() (steps []func()) {
 		"deposit": {7, s.stepDeposit}, "charge_back": {1, s.stepChargeBack}, "raise_chargeback": {1, s.stepRaiseChargeback},
 		"adjust": {3, s.stepAdjust}, "lower_allowance": {1, s.stepLowerAllowance},
 		"deposit_expiring": {1, s.stepDepositExpiring}, "expire_promo": {8, s.stepExpirePromo}, "pay_invoice": {1, s.stepPayInvoice},
+		"deposit_in_batch": {1, s.stepRepeatInBatch}, "close_batch": {1, s.stepCloseBatch}, "reverse_deposit": {2, s.stepReverseDeposit},
+		"set_issuance_limits": {1, s.stepLimitIssuance}, "lend_quota": {0, nil}, "receive_quota": {0, nil},
 
 		"spend": {2, s.stepSpend}, "purchase": {3, func() { s.stepPurchase(false) }}, "purchase_in_period": {4, func() { s.stepPurchase(true) }},
 		"get_account": {2, func() { s.readAccount(s.drawDevice().account) }}, "set_bill_amount": {6, s.stepSetBillAmount},
@@ -191,7 +195,7 @@ func (s *simulation) runSteps(stepCount int) {
 // listUnacknowledged returns the names of the operations that have never succeeded, although they can.
 func (s *simulation) listUnacknowledged() (names []string) {
 	for definition := range op.ListDefinitions() {
-		needsOtherShard := definition.Name == "deliver" || definition.Name == "acknowledge"
+		needsOtherShard := slices.Contains([]string{"deliver", "acknowledge", "lend_quota"}, definition.Name)
 		if !s.acknowledged[definition] && (len(s.shards) > 1 || !needsOtherShard) {
 			names = append(names, definition.Name)
 		}

@@ -189,6 +189,7 @@ type Status struct {
 	// OutboxLength is the number of settlement items that are not acknowledged.
 	OutboxLength int
 	Totals       Totals
+	Issuance     Issuance
 	// NameRevision changes whenever a name may have, and ErasureCount with each op.Erase.
 	NameRevision, ErasureCount uint64
 	// PlainNamesEnd is the entry count up to which [StripTexts] may leave names in an entry.
@@ -210,7 +211,7 @@ func (s *Shard) Status() Status {
 	defer s.mutex.Unlock()
 	status := Status{
 		Version: s.version, Generation: s.generation, Period: s.openPeriod(),
-		EntryCount: s.entryCount, AccountCount: int(s.accounts.rowCount), Totals: s.totals,
+		EntryCount: s.entryCount, AccountCount: int(s.accounts.rowCount), Totals: s.totals, Issuance: s.readIssuance(),
 		NameRevision: s.nameRevision, ErasureCount: s.erasureCount, PlainNamesEnd: s.plainNamesEnd,
 	}
 	for index := range s.counterparts {

@@ -42,6 +42,7 @@ func (s *Shard) Snapshot() *Snapshot {
 	snapshot.topUpLists, snapshot.assumedAllowances = keyedTable[topUpList]{table: s.topUpLists.clone()}, keyedTable[int64]{table: s.assumedAllowances.clone()}
 	snapshot.billingHistories, snapshot.billingRecords = keyedTable[billingHistory]{table: s.billingHistories.clone()}, s.billingRecords.clone()
 	snapshot.timelines, snapshot.endedSessions.referenceTable = maps.Clone(s.timelines), s.endedSessions.cloneRows()
+	snapshot.batches, snapshot.batchRows = keyedTable[depositBatch]{table: s.batches.clone()}, s.batchRows.clone()
 	snapshot.counterparts = make([]counterpart, len(s.counterparts))
 	for index := range s.counterparts {
 		snapshot.counterparts[index] = s.counterparts[index].clone()

@@ -85,6 +85,7 @@ func (s *state) Transcode(c *codec.Codec) {
 		s.writers.transcode(c)
 		c.Uint16(&s.confirmedGeneration)
 		s.transcodeChainCounts(c)
+		s.issuance.transcode(c)
 	}
 }
 
@@ -147,7 +148,7 @@ func (s *state) listSections() []section {
 			&s.billingHistories.table, &s.billingRecords, &s.endedSessions.current.table, &s.endedSessions.previous.table)
 	}
 	if s.version >= op.Version5 {
-		sections = append(sections, &s.survivors.rows)
+		sections = append(sections, &s.survivors.rows, &s.batches.table, &s.batchRows)
 	}
 	for counterpartIndex := range s.counterparts {
 		counterpart := &s.counterparts[counterpartIndex]
@@ -311,6 +312,7 @@ func readState(input io.Reader) (*state, error) {
 	s.claims.rebuildIndex()
 	s.funds.rebuildIndex()
 	s.lots.rebuildIndex()
+	s.batches.rebuildIndex()
 	s.correctionLists.rebuildIndex()
 	s.writes.rebuildIndex()
 	s.appliedWrites.rebuildIndex()

@@ -141,22 +141,27 @@ func (s *Shard) spillIfFull() {
 	s.evictedSpillCount = uint32(len(s.spills))
 	s.deposits.spill(s, op.TableDeposits)
 	s.claims.spill(s, op.TableClaims)
+	billing{s}.spillBatchRows()
 }
 
-// spill writes several files for the large tables of an upgraded shard.
 func (t *referenceTable[Value]) spill(s *Shard, name op.ReferenceTable) {
+	writeSpills(s, name, &t.current.table)
+	t.previous = t.current
+	t.current = keyedTable[Value]{}
+}
+
+// writeSpills emits no file for an empty table, and several for the large tables of an upgraded shard.
+func writeSpills[Row any](s *Shard, name op.ReferenceTable, t *table[Row]) {
 	const pagesPerFile = 2 * SpillRowCount / rowsPerPage
-	for first := 0; first < len(t.current.pages); first += pagesPerFile {
-		pageSize := len(codec.ViewBytes(t.current.pages[first].rows))
-		file := append(make([]byte, 0, 1+pageSize*min(pagesPerFile, len(t.current.pages)-first)), byte(name))
-		for index := first; index < min(first+pagesPerFile, len(t.current.pages)); index++ {
-			file = append(file, codec.ViewBytes(t.current.pages[index].rows[:t.current.countRowsInPage(index)])...)
+	for first := 0; first < len(t.pages); first += pagesPerFile {
+		pageSize := len(codec.ViewBytes(t.pages[first].rows))
+		file := append(make([]byte, 0, 1+pageSize*min(pagesPerFile, len(t.pages)-first)), byte(name))
+		for index := first; index < min(first+pagesPerFile, len(t.pages)); index++ {
+			file = append(file, codec.ViewBytes(t.pages[index].rows[:t.countRowsInPage(index)])...)
 		}
 		s.spills = append(s.spills, Spill{Checksum: hashSpill(s.spills, len(s.spills), file), TimeMillis: s.entry.wallMillis})
 		s.emitEvent(s.observer, Event{Kind: EventSpilled, Amount: int64(len(s.spills) - 1), Note: file})
 	}
-	t.previous = t.current
-	t.current = keyedTable[Value]{}
 }
 
 func hashSpill(spills []Spill, index int, file []byte) uint64 {
@@ -178,8 +183,12 @@ func VerifySpill(spills []Spill, index int, file []byte) error {
 func ListSpilledRows(file []byte) iter.Seq2[op.ReferenceKey, []byte] {
 	return func(yield func(op.ReferenceKey, []byte) bool) {
 		table, size := op.ReferenceTable(file[0]), unsafe.Sizeof(keyedRow[depositRecord]{})
-		if table == op.TableClaims {
+		switch table {
+		case op.TableDeposits:
+		case op.TableClaims:
 			size = unsafe.Sizeof(keyedRow[referenceClaim]{})
+		case op.TableBatchRows:
+			return // No operation looks these up.
 		}
 		for row := range slices.Chunk(file[1:], int(size)) {
 			if !yield(op.ReferenceKey{Table: table, Reference: Reference(row)}, row[len(Reference{}):]) {

@@ -59,7 +59,8 @@ func (s *state) checkStructure() error {
 	if requiredCount > uint64(s.accounts.rowCount) {
 		return fmt.Errorf("a row refers to account %d of %d", requiredCount-1, s.accounts.rowCount)
 	}
-	return errors.Join(s.checkFundsStructure(), s.checkCorrectionStructure(), s.checkBillingHistoryStructure(), s.checkTimelineStructure(), s.policy.Validate())
+	return errors.Join(s.checkFundsStructure(), s.checkCorrectionStructure(), s.checkBillingHistoryStructure(), s.checkTimelineStructure(),
+		s.checkBatchStructure(), s.policy.Validate())
 }
 
 // checkFundsStructure verifies the references of funds and lots, and that the lists end.

@@ -162,7 +162,7 @@ func (s *Shard) executeWriteOnce(operation op.Operation, result *Result) protoco
 	if code == protocol.CodeOK && storesSuccess {
 		applied.writes.addIndex(index)
 		s.appliedWrites.storeRow(s, scope.Group, applied)
-	} else if code != protocol.CodeOK && !code.Retryable() {
+	} else if code != protocol.CodeOK && code != op.CodeNeedsQuota && !code.Retryable() {
 		s.refusedWrites.storeRow(s, buildRefusalKey(scope.Group, index), refusal{entryNumber: s.entryCount + 1, code: code})
 	}
 	return code

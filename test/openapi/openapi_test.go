@@ -177,6 +177,11 @@ func TestServersMatchTheirDescriptions(t *testing.T) {
 	adminAPI.call(http.MethodGet, "/v1/freezes", nil, http.StatusOK, nil)
 	write("/v1/chargebacks", admin.Chargeback{Account: "alice", Reference: "first"})
 	write("/v1/balances", "alice")
+	write("/v1/deposits", admin.Deposit{Account: "bob", Amount: 1, Class: payword.Cash, Reference: "imported", Batch: 0xb})
+	adminAPI.call(http.MethodPost, "/v1/batches/000000000000000b/reverse", object{}, http.StatusOK, nil)
+	for _, path := range []string{"issuance", "batches", "batches/000000000000000b"} {
+		adminAPI.call(http.MethodGet, "/v1/"+path, nil, http.StatusOK, nil)
+	}
 	var balances admin.ResultList[protocol.Balance]
 	adminAPI.call(http.MethodPost, "/v1/balances?format=id", object{"items": []any{payee.ID}}, http.StatusOK, &balances)
 	testutil.RequireEqual(t, "earnings of the account read by its ID", balances.Results[0].Earned, 270)

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -38,6 +39,7 @@ const (
 type Backend interface {
 	BillingBackend
 	FeedBackend
+	IssuanceBackend
 	SupportBackend
 	// ReadClock returns the time on which the brokers agree or, without one, a time that fits the ledger's date.
 	ReadClock() time.Time
@@ -89,6 +91,8 @@ type Server struct {
 	// slots holds one element for each request in progress.
 	slots  chan struct{}
 	window sendWindow
+	// quotaMutex is held while a request moves quota and uses it.
+	quotaMutex sync.Mutex
 }
 
 // handler answers an authorized request. It passes the attributes of its write,
@@ -126,6 +130,10 @@ func (s *Server) listRoutes() []route {
 		{"POST " + admin.PathPeriods + "{period}/close", billing, s.handleClosePeriod},
 		{"GET " + admin.PathPeriods + "{period}", billing, s.handleGetPeriod},
 		{"GET " + admin.PathPeriods + "{period}/bill-credits", billing, s.handleBillCredits},
+		{"GET " + admin.PathIssuance, []auth.Role{auth.RoleBilling, auth.RoleOperator}, s.handleIssuance},
+		{"GET " + admin.PathBatches, billing, s.handleListBatches},
+		{"GET " + admin.PathBatches + "/{id}", billing, s.handleGetBatch},
+		{"POST " + admin.PathBatches + "/{id}/reverse", billing, s.handleReverseBatch},
 	}
 	for _, write := range admin.WriteRoutes {
 		routes = append(routes, route{"POST " + write.Path, write.Roles, s.newWriteHandler(write)})

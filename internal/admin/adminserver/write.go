@@ -106,7 +106,7 @@ func (s *Server) executeWrites(ctx context.Context, writes []pendingWrite) ([]ad
 			accepted, indexes = append(accepted, s.routeRequest(&writes[index].Request)), append(indexes, index)
 		}
 	}
-	replies, failure := s.executeRequests(ctx, accepted)
+	replies, failure := s.executeWithQuota(ctx, accepted)
 	if failure != nil {
 		return nil, failure
 	}

@@ -40,6 +40,8 @@ type Options struct {
 // File is a validated, private copy of a deposit file, so that the rows that are
 // sent are the rows that were checked.
 type File struct {
+	Totals Totals
+
 	directory string
 	text      *os.File
 	size      int64
@@ -83,12 +85,17 @@ func (f *File) load(input io.Reader) (err error) {
 	if err != nil {
 		return err
 	}
+	totals := newTotalsBuilder()
 	for row, err := range f.ReadRows() {
+		if err == nil {
+			err = totals.addRow(&row)
+		}
 		if err != nil {
 			return err
 		}
 		references.add(row)
 	}
+	f.Totals = totals.buildTotals()
 	repeat, err := references.findFirstRepeat()
 	if repeat == nil {
 		return err

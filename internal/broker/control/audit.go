@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"sync"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/broker/shardstate"
@@ -30,8 +33,11 @@ type auditRound struct {
 
 // auditor checks that the shards balance, and that their replicas are identical.
 type auditor struct {
+	logger  *slog.Logger
 	shards  []*shardstate.Shard
 	members *memberDirectory
+	// lastTimes has the time of the last audit with each result.
+	lastTimes *prometheus.GaugeVec
 }
 
 // RunAudit implements adminserver.Backend. Shards cannot be read at one instant, so
@@ -48,6 +54,10 @@ func (a *auditor) RunAudit(ctx context.Context) (*admin.Audit, *protocol.Error) 
 	audit := &admin.Audit{AuditResult: ledger.Audit(first, second.reports), ComparedReplicaCount: second.comparedCount}
 	audit.Violations = append(audit.Violations, second.divergences...)
 	audit.Balanced = len(audit.Violations) == 0
+	a.lastTimes.WithLabelValues(describeAuditResult(audit.Balanced)).SetToCurrentTime()
+	if !audit.Balanced {
+		a.logger.Error("the audit is unbalanced", "violations", audit.Violations)
+	}
 	return audit, nil
 }
 

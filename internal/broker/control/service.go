@@ -45,6 +45,7 @@ type Options struct {
 type Service struct {
 	Options
 
+	auditor    *auditor
 	members    *memberDirectory
 	local      *localShards
 	time       *timeSource
@@ -64,6 +65,7 @@ func NewService(options Options) (*Service, error) {
 	c := &Service{Options: options}
 	c.members = &memberDirectory{brokerID: c.BrokerID, network: c.Network, node: c.Node, settings: c.Settings}
 	c.local = &localShards{brokerID: c.BrokerID, node: c.Node, shards: c.Shards}
+	c.auditor = &auditor{logger: c.Logger, shards: c.Shards, members: c.members, lastTimes: newAuditGauge()}
 	c.time = &timeSource{brokerID: c.BrokerID, clock: c.Clock, shards: c.Shards}
 	c.gateways = &gatewayRegistry{cluster: c.Cluster, logger: c.Logger, settings: c.Settings}
 	c.erasures = &erasurePurger{
@@ -115,7 +117,7 @@ type AdminBackend struct {
 // NewAdminBackend returns the backend of the admin API.
 func (c *Service) NewAdminBackend() *AdminBackend {
 	return &AdminBackend{
-		auditor:          &auditor{shards: c.Shards, members: c.members},
+		auditor:          c.auditor,
 		billingReader:    &billingReader{cluster: c.Cluster, members: c.members},
 		feedReader:       c.feed,
 		gatewayRemover:   &gatewayRemover{brokerID: c.BrokerID, members: c.members, status: c.status},
@@ -135,7 +137,7 @@ func (c *Service) Run(ctx context.Context) {
 	var goroutines sync.WaitGroup
 	for _, run := range []func(context.Context){
 		c.gateways.run, c.poller.followMembers, c.poller.followGateways, c.erasures.followErasures,
-		c.feed.flushSpools, c.files.maintainHistory, c.references.maintainIndex,
+		c.feed.flushSpools, c.files.maintainHistory, c.references.maintainIndex, c.auditor.runScheduledAudits,
 	} {
 		goroutines.Go(func() { run(ctx) })
 	}
@@ -150,7 +152,7 @@ func (c *Service) ServeHeartbeats(ctx context.Context, stream net.Conn, gatewayI
 	c.gateways.ServeHeartbeats(ctx, stream, gatewayID, c.gateways)
 }
 
-// Collectors returns the metrics of the clock and the files. Their names have no prefix.
+// Collectors returns the metrics of the clock, the files and the audit. Their names have no prefix.
 func (c *Service) Collectors() []prometheus.Collector {
-	return []prometheus.Collector{c.poller.clockOffset, c.local.newHistoryGauge()}
+	return []prometheus.Collector{c.poller.clockOffset, c.local.newHistoryGauge(), c.auditor.lastTimes}
 }

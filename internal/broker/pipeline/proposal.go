@@ -98,6 +98,11 @@ func (p *proposal) buildEntry() {
 	if policy := owner.Settings.SelectPolicy(p.shard.Shard); policy != state.Policy() {
 		p.batch.SetPolicy(policy)
 	}
+	if p.version >= op.Version5 {
+		if limits := owner.Settings.SelectIssuanceLimits(p.shard.Shard); limits != state.IssuanceLimits() {
+			p.batch.Append(&op.SetIssuanceLimits{IssuanceLimits: limits})
+		}
+	}
 	p.maintenance.AppendOperations(p.batch)
 	now, isTimeAgreed := owner.Clock.Read()
 	entryTime := now

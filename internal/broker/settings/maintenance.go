@@ -22,6 +22,7 @@ func (s *Store) maintainRecord(ctx context.Context, current *Active) {
 	// The first entry of a new cluster sets the latest version.
 	if status := s.Shards[ShardID].Ledger.Status(); status.Version >= op.Version5 || status.EntryCount == 0 {
 		next.HasCopies = true
+		next.adoptLimits(status)
 	}
 	s.maintainWindows(&next, current.HasWindows, now)
 	s.adoptInstalledKey(&next)

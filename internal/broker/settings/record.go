@@ -22,7 +22,7 @@ const (
 	maxChangeIDCount = 64
 )
 
-// storedSettings is the metadata record. At revision 0, only its windows count,
+// storedSettings is the metadata record. At revision 0, only its windows and limits count,
 // and the other settings follow the configuration file.
 type storedSettings struct {
 	admin.Settings
@@ -94,9 +94,9 @@ func (s *Store) decodeRecord(stamp uint64, record []byte) (*Active, *protocol.Er
 	if err := settings.decode(record); err != nil {
 		return nil, protocol.Errorf(protocol.CodeUnsupportedVersion, "version %d of the settings: %v", uint32(stamp), err)
 	}
-	if windows := settings.Windows; settings.Revision == 0 {
+	if stored := settings.Settings; stored.Revision == 0 {
 		settings.Settings = *s.buildDefaultSettings()
-		settings.Windows = windows
+		settings.Windows, settings.DepositLimit, settings.DailyLimit = stored.Windows, stored.DepositLimit, stored.DailyLimit
 	}
 	settings.HasWindows = settings.Windows != admin.Windows{}
 	if !settings.HasWindows {

@@ -51,6 +51,8 @@ func (s *Store) storeChange(ctx context.Context, request admin.SettingsRequest, 
 		}
 		settings.Windows = settings.FillFrom(current.Windows)
 		settings.LeaderZones = selectLeaderZones(request.LeaderZones, current.LeaderZones)
+		settings.DepositLimit = cmp.Or(request.DepositLimit, current.DepositLimit)
+		settings.DailyLimit = cmp.Or(request.DailyLimit, current.DailyLimit)
 		settings.RolloutSetAtMillis = max(settings.RolloutSetAtMillis, current.RolloutSetAtMillis)
 		if bytes.Equal(encodeSettings(current.Settings), encodeSettings(settings)) {
 			return current, nil // An earlier attempt has made this change.
@@ -116,6 +118,9 @@ func (s *Store) buildNextSettings(current *Active, settings *admin.Settings, ord
 	if len(settings.LeaderZones) > 0 && !current.HasCopies {
 		return nil, protocol.Errorf(protocol.CodeConflict, "leader_zones can be set only once every broker is upgraded")
 	}
+	if (settings.DepositLimit != nil || settings.DailyLimit != nil) && !current.HasCopies {
+		return nil, protocol.Errorf(protocol.CodeConflict, "deposit_limit and daily_limit can be set only once every broker is upgraded")
+	}
 	if limit := s.Clock.Now().Add(admin.MaxRolloutTimeLead).UnixMilli(); settings.RolloutSetAtMillis > max(limit, current.RolloutSetAtMillis+1) {
 		return nil, protocol.Errorf(protocol.CodeInvalidArgument, "rollout_set_at_ms is %d, expected at most %d", settings.RolloutSetAtMillis, limit)
 	}
@@ -147,7 +152,9 @@ func (s *Store) buildNextSettings(current *Active, settings *admin.Settings, ord
 // needsAllShards reports whether the change from current to next is acknowledged only once every shard has it.
 // The rollout, the addresses and the published keys must stay changeable while a shard is down, and no shard uses them.
 func needsAllShards(current *Active, next *admin.Settings) bool {
-	if buildTariff(next) != buildTariff(&current.Settings) || next.Windows != current.Windows {
+	limits, _ := next.GetIssuanceLimits()
+	currentLimits, _ := current.GetIssuanceLimits()
+	if buildTariff(next) != buildTariff(&current.Settings) || next.Windows != current.Windows || limits != currentLimits {
 		return true
 	}
 	// An operator who repeats an interrupted command sends the settings that are already stored.

@@ -5,13 +5,15 @@ import "github.com/novellastream/chunkpay/internal/base/codec"
 // maxSpilledRowSize is the limit on SpillLookup.Row, in bytes.
 const maxSpilledRowSize = 64
 
-// ReferenceTable is one of the two tables that are keyed by a Reference.
+// ReferenceTable is one of the tables that are keyed by a Reference.
 type ReferenceTable uint8
 
 // The tables. Their numbers are part of the log format.
 const (
 	TableDeposits ReferenceTable = 1
 	TableClaims   ReferenceTable = 2
+	// TableBatchRows exists from Version5. It is only read in full.
+	TableBatchRows ReferenceTable = 3
 )
 
 // ReferenceKey identifies a row of a ReferenceTable.
@@ -28,6 +30,8 @@ func FindReferenceKey(operation Operation) (key ReferenceKey, found bool) {
 	case *ChargeBack:
 		return ReferenceKey{TableDeposits, operation.Reference}, true
 	case *RaiseChargeback:
+		return ReferenceKey{TableDeposits, operation.Reference}, true
+	case *ReverseDeposit:
 		return ReferenceKey{TableDeposits, operation.Reference}, true
 	case *CheckUnusedReference:
 		return ReferenceKey{TableDeposits, operation.Reference}, true
