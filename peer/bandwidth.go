@@ -102,6 +102,8 @@ type bandwidthEstimator struct {
 	// pendingProbeSize is the size of the probe that the next sample belongs to, or 0.
 	pendingProbeSize int
 	isRising         bool
+	// isLowerBound is set if the estimate has jumped to the rate of a probe that was too short to measure the link.
+	isLowerBound bool
 }
 
 func (b *bandwidthEstimator) getEstimate() (estimate Bandwidth) {
@@ -157,6 +159,7 @@ func (b *bandwidthEstimator) recordLoad(load originLoad, now time.Time) (share f
 		b.meanBytes, b.meanSeconds = weight*b.meanBytes+newBytes, weight*b.meanSeconds+newTime.Seconds()
 	}
 	b.isRising = ratio > riseFactor && previous.BytesPerSecond > 0
+	b.isLowerBound = ratio > jumpFactor && probeSize == manifest.ChunkSize && !isReliable
 	if probeSize == largeProbeSize {
 		b.knownPeerRatio, b.peakPeerRate = max(b.knownPeerRatio, b.peakPeerRate/b.getEstimate().BytesPerSecond), 0
 	}
@@ -203,7 +206,8 @@ func (b *bandwidthEstimator) planProbe(renditions renditionRange, now time.Time)
 	case b.pendingProbeSize > 0 && now.Sub(b.sampledAt) < maxProbeInterval:
 		return 0 // The last probe has failed, or is still in progress.
 	// A player averages its samples, so it rises sooner if they are well above what it needs.
-	case b.isRising && rate < 2*sufficientRate, mayRise && rate > 0 && arePeersFaster:
+	case b.isRising && (rate < 2*sufficientRate || b.isLowerBound && sufficientRate > 0),
+		mayRise && rate > 0 && arePeersFaster:
 		b.pendingProbeSize = largeProbeSize
 	case (mayRise || renditions.mayFall) && now.Sub(b.sampledAt) >= interval:
 		b.pendingProbeSize, b.probeInterval = manifest.ChunkSize, min(2*interval, maxProbeInterval)

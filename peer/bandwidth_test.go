@@ -87,8 +87,8 @@ func TestEstimateFollowsARiseWhilePeersDeliver(t *testing.T) {
 			link.requireEstimate(t, 4.5)
 			link.originRate, link.peerRate = 100, testCase.peerRate
 			link.playFromPeers(testCase.timeout)
-			if rate := link.getEstimate().BytesPerSecond / bytesPerMegabit; rate < 32 || rate > 101 {
-				t.Errorf("the estimate is %.2f Mbit/s, expected 32 to 100", rate)
+			if rate := link.getEstimate().BytesPerSecond / bytesPerMegabit; rate < 50 || rate > 101 {
+				t.Errorf("the estimate is %.2f Mbit/s, expected 50 to 100", rate)
 			}
 		})
 	}

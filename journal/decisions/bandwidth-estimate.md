@@ -38,6 +38,8 @@ No run stalled. After a fall, the viewer first plays what it has bought ahead.
 - **"The latency is the least of the last few small responses."** Audio waits behind video in the downlink's queue. In a browser test on a loaded host, Shaka then chose 4 Mbit/s on a CDN of 3.5, and an inflated latency
   is the likely cause, since subtracting it doubles the rate of a short load. The latency is now the least of the whole title, and explains at most a quarter of a load. The results above precede this change.
   One run after it gave the indexes 19 and 18, against the plain player's 18. The first of those viewers estimated 4.0 Mbit/s in place of 4.3, just below what 2.5 Mbit/s needs, and so played five more segments at 1 Mbit/s before the rise.
+- **"A probe of one chunk finds a rise."** With the latency limited to a quarter of the load, one chunk measures 46 Mbit/s on a link of 100 with a latency of 40 ms, and nothing followed it.
+  A jump that so short a probe has shown is now followed by one large probe, which measures 95. A steady link causes no further probe.
 
 ## Limits
 
