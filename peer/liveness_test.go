@@ -3,7 +3,6 @@ package peer
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"sync"
 	"testing"
 	"time"
@@ -11,6 +10,7 @@ import (
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/media/origin/synthetic"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -172,42 +172,70 @@ func (t siteTransport) Answer(ctx context.Context, offer []byte) ([]byte, func()
 	return answer, func() (Conn, error) { return t.wrapConn(accept()) }, err
 }
 
+// siteTitle is a title, and the time for which the downloader plays it before a fault.
+type siteTitle struct {
+	open                    func(*swarm) *manifest.Title
+	chunkDuration, playTime time.Duration
+}
+
+// siteTitles differ in their pace, and so in the traffic of the pair at the time of the fault.
+var siteTitles = map[string]siteTitle{
+	"four chunks a second": {
+		func(s *swarm) *manifest.Title { return s.origin.openTitle(s.t) }, synthetic.ChunkDuration, 20 * time.Second,
+	},
+	"one chunk a second": {
+		func(s *swarm) *manifest.Title { return buildDubbedTitle(s.t, time.Second, manifest.ChunkSize) },
+		time.Second, 10 * time.Second,
+	},
+}
+
 // startViewerAtSite starts a viewer with a network of its own.
-func (s *swarm) startViewerAtSite(title *manifest.Title, name string, settings Settings) (*viewer, *site) {
+func (s *swarm) startViewerAtSite(title *manifest.Title, name string, config Config) (*viewer, *site) {
 	own := &site{swarm: s}
-	logger := slog.New(slog.NewTextHandler(s.t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("v", name)
-	started := testutil.Must(New(Config{
-		Title: title, Settings: settings, Logger: logger,
-		Transports: []Transport{siteTransport{pipeTransport{swarm: s}, own}},
-		Client:     &client.Config{Directory: client.StaticGateways("gateway:1"), Login: client.StaticLogin(name), Dialer: own},
-	}))
+	config.Title, config.Transports = title, []Transport{siteTransport{pipeTransport{swarm: s}, own}}
+	config.Client = &client.Config{Directory: client.StaticGateways("gateway:1"), Login: client.StaticLogin(name), Dialer: own}
+	started := testutil.Must(New(config))
 	s.t.Cleanup(started.Abort)
 	return &viewer{started, s, name}, own
 }
 
-// startPlayback reads the title at its pace in the background.
-func (v *viewer) startPlayback() {
+// startPlayback reads a chunk in each chunkDuration in the background.
+func (v *viewer) startPlayback(chunkDuration time.Duration) {
 	ctx := v.swarm.t.Context()
 	go func() {
-		for id := (manifest.ChunkID{}); sleep.For(ctx, time.Second) == nil; id.Index++ {
+		for id := (manifest.ChunkID{}); sleep.For(ctx, chunkDuration) == nil; id.Index++ {
 			_, _, _ = v.ReadChunk(ctx, id, nil) // The test reads the statistics.
 		}
 	}()
 }
 
-// startPairAtSites returns once the downloader has played for 10 s.
-func (s *swarm) startPairAtSites() (uploader, downloader *viewer, uploaderSite, downloaderSite *site) {
-	title := buildDubbedTitle(s.t, time.Second, manifest.ChunkSize)
-	uploader, uploaderSite = s.startViewerAtSite(title, "uploader", Settings{OriginOnly: true})
-	for index := range title.Tracks()[0].ChunkCount {
-		uploader.readChunk(0, index)
+// sitePair is two viewers with networks of their own.
+type sitePair struct {
+	uploader, downloader         *viewer
+	uploaderSite, downloaderSite *site
+}
+
+// runWithSitePairs runs test for each of siteTitles, once the downloader has played it.
+func runWithSitePairs(t *testing.T, test func(*testing.T, sitePair)) {
+	for name, title := range siteTitles {
+		t.Run(name, func(t *testing.T) {
+			runSwarm(t, func(t *testing.T, s *swarm) {
+				var pair sitePair
+				uploaderConfig := Config{Settings: Settings{OriginOnly: true}}
+				shortenBuffer(&uploaderConfig)
+				pair.uploader, pair.uploaderSite = s.startViewerAtSite(title.open(s), "uploader", uploaderConfig)
+				for index := range pair.uploader.title.Tracks()[0].ChunkCount {
+					pair.uploader.readChunk(0, index)
+				}
+				pair.uploader.setUploadCap(fastUpload)
+				time.Sleep(time.Second)
+				pair.downloader, pair.downloaderSite = s.startViewerAtSite(title.open(s), "downloader", newDefaultConfig())
+				pair.downloader.startPlayback(title.chunkDuration)
+				time.Sleep(title.playTime)
+				test(t, pair)
+			})
+		})
 	}
-	uploader.setUploadCap(fastUpload)
-	time.Sleep(time.Second)
-	downloader, downloaderSite = s.startViewerAtSite(title, "downloader", Settings{})
-	downloader.startPlayback()
-	time.Sleep(10 * time.Second)
-	return uploader, downloader, uploaderSite, downloaderSite
 }
 
 func TestPairRecoversFromAFaultOfEitherNetwork(t *testing.T) {
@@ -234,12 +262,12 @@ func TestPairRecoversFromAFaultOfEitherNetwork(t *testing.T) {
 	} {
 		for _, role := range []string{"downloader", "uploader"} {
 			t.Run(role+"/"+name, func(t *testing.T) {
-				runSwarm(t, func(t *testing.T, s *swarm) {
-					uploader, downloader, uploaderSite, downloaderSite := s.startPairAtSites()
+				runWithSitePairs(t, func(t *testing.T, pair sitePair) {
+					downloader := pair.downloader
 					if role == "downloader" {
-						fault(downloader, downloaderSite)
+						fault(downloader, pair.downloaderSite)
 					} else {
-						fault(uploader, uploaderSite)
+						fault(pair.uploader, pair.uploaderSite)
 					}
 					earlierCount := downloader.countPeerChunks()
 					time.Sleep(12 * time.Second)
@@ -260,9 +288,9 @@ func (s *site) interrupt(duration time.Duration, changesAddress bool) {
 
 // The uploader may only have stalled, so it gets a second offer.
 func TestUploaderThatHasVanishedGetsOneFurtherOffer(t *testing.T) {
-	runSwarm(t, func(t *testing.T, s *swarm) {
-		_, downloader, uploaderSite, _ := s.startPairAtSites()
-		uploaderSite.setState(true, false)
+	runWithSitePairs(t, func(t *testing.T, pair sitePair) {
+		downloader := pair.downloader
+		pair.uploaderSite.setState(true, false)
 		time.Sleep(silentPairTimeout + time.Second)
 		testutil.RequireEqual(t, "UploaderCount", downloader.Statistics().UploaderCount, 0)
 		time.Sleep(faultAvoidDuration - 10*time.Second)

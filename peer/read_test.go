@@ -53,13 +53,18 @@ func shortenBuffer(config *Config) {
 	config.Settings.ReadAhead = cmp.Or(config.Settings.ReadAhead, testReadAhead)
 }
 
+func (o *testOrigin) openTitle(t *testing.T) *manifest.Title {
+	title, err := manifest.Open(t.Context(), o, synthetic.FormatName(0), []ed25519.PublicKey{o.catalog.PublisherKey()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return title
+}
+
 // startPeer starts a Peer without a client.
 func (o *testOrigin) startPeer(t *testing.T, config Config) *Peer {
 	shortenBuffer(&config)
-	var err error
-	if config.Title, err = manifest.Open(t.Context(), o, synthetic.FormatName(0), []ed25519.PublicKey{o.catalog.PublisherKey()}); err != nil {
-		t.Fatal(err)
-	}
+	config.Title = o.openTitle(t)
 	p, err := New(config)
 	if err != nil {
 		t.Fatal(err)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/internal/media/origin/synthetic"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -266,7 +267,7 @@ func TestDownloaderTakesDistantChunksFromItsOwnNetwork(t *testing.T) {
 		local.setUploadCap(20_000_000)
 		remote := s.startUploader("remote", testChunkCount, Config{Uplink: &Uplink{FixedRate: true}})
 		downloader := s.startViewer("downloader", newDefaultConfig())
-		downloader.startPlayback()
+		downloader.startPlayback(synthetic.ChunkDuration)
 		time.Sleep(5 * time.Second)
 		// The remote uploader is ten times as fast, and has helped to fill the buffer.
 		localStart, remoteStart := local.Statistics().UploadedBytes, remote.Statistics().UploadedBytes
