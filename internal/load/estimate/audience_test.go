@@ -31,7 +31,7 @@ func TestNetworkAndRenditionsLimitThePeerShare(t *testing.T) {
 	}
 	baseline := computePeerShare(func(*workload.Workload) {})
 	for name, modify := range map[string]func(*workload.Workload){
-		"loss":           func(w *workload.Workload) { w.Network.AccessClasses[0].LossFraction = 0.05 },
+		"heavy loss":     func(w *workload.Workload) { w.Network.AccessClasses[0].LossFraction = 0.05 },
 		"symmetric NATs": func(w *workload.Workload) { w.Network.NATFractions = workload.NATFractions{Symmetric: 1} },
 		"switches":       func(w *workload.Workload) { w.Viewers.SwitchesPerHour = 60 },
 		"two renditions": func(w *workload.Workload) {
@@ -40,6 +40,19 @@ func TestNetworkAndRenditionsLimitThePeerShare(t *testing.T) {
 	} {
 		if peerShare := computePeerShare(modify); peerShare > baseline-0.05 {
 			t.Errorf("with %s, the peer share is %.3f, expected well below %.3f", name, peerShare, baseline)
+		}
+	}
+	// Subflows and further uploaders make up for a usual loss on a short path, but not on a long one.
+	computeCost := func(access workload.Access) float64 {
+		return baseline - computePeerShare(func(w *workload.Workload) { w.Network.AccessClasses[0].Access = access })
+	}
+	for access, expected := range map[workload.Access]struct{ minCost, maxCost float64 }{
+		{RoundTrip: 14, LossFraction: 0.002}:  {-0.01, 0.01},
+		{RoundTrip: 150}:                      {-0.01, 0.01},
+		{RoundTrip: 150, LossFraction: 0.002}: {0.05, 0.15},
+	} {
+		if cost := computeCost(access); cost < expected.minCost || cost > expected.maxCost {
+			t.Errorf("access %+v costs %.3f of peer share, expected %+v", access, cost, expected)
 		}
 	}
 }
