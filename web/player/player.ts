@@ -7,7 +7,7 @@ import { Preferences } from "./preferences.js";
 import { Probe } from "./probe.js";
 import { PurchasePanel } from "./purchases.js";
 import { describeStatus, type Observations, showBriefNotice, showError, showNotice, showStatus } from "./status.js";
-import { getElement, setText, setVisible, showBalance, showStatistics } from "./view.js";
+import { getElement, quoteArgument, setText, setVisible, showBalance, showStatistics } from "./view.js";
 
 /** Polling shows deposits, prices and outages promptly. A production page would rely on events. */
 const PROBE_INTERVAL_MS = 3000;
@@ -44,10 +44,10 @@ async function startPage(): Promise<void> {
   getElement("title", HTMLSelectElement).append(
     ...catalog.titles.map(({ name }) => new Option(name, name, false, name === title?.name)),
   );
-  if (!title)
-    throw new Error(
-      `No such title is published. Run: chunkpay publish TITLE_DIR --name ${query.get("title") ?? "sample"}`,
-    );
+  if (!title) {
+    const name = quoteArgument(query.get("title") ?? "sample");
+    throw new Error(`No such title is published. Run: chunkpay publish TITLE_DIR --name ${name}`);
+  }
   if (!account) {
     getElement("account", HTMLInputElement).focus();
     throw new Error("Enter an account, such as alice, and press Open.");
@@ -116,11 +116,17 @@ async function startPage(): Promise<void> {
     history.replaceState(null, "", `?${query.toString()}`);
   };
 
-  setText("funding-command", `chunkpay deposit ${account} 5000000 --class allowance`);
+  setText("funding-command", formatFundingCommand(account));
   bindStatus(playback, hls, observed);
   preferences.bind(playback);
   bindQualityMenu(playback, hls);
   bindStopButton(playback, hls, observed);
+}
+
+function formatFundingCommand(account: string): string {
+  // Without the separator, the command would take an account that begins with a hyphen for a flag.
+  const separator = account.startsWith("-") ? "-- " : "";
+  return `chunkpay deposit --class allowance ${separator}${quoteArgument(account)} 5000000`;
 }
 
 function bindStopButton(playback: Playback, hls: Hls, observed: EventObservations): void {

@@ -25,7 +25,19 @@ function formatTime(timeMs: number): string {
   return new Date(timeMs).toLocaleString([], { dateStyle: isToday ? undefined : "medium", timeStyle: "short" });
 }
 
-function describeSpend({ purpose, amount, state, error }: SpendStatus): string {
+function computeBillRemainder({ billAmount, billSpent }: Quote): number {
+  return Math.max(billAmount - billSpent, 0);
+}
+
+function describeRefusal({ purpose, amount, error }: SpendStatus, quote: Quote | undefined): string {
+  // The ledger checks the cash first, but more cash does not help with an amount that billing does not allow.
+  const exceedsBillLimit = purpose === "bill" && quote !== undefined && amount > computeBillRemainder(quote);
+  const code = error?.code === "insufficient_funds" && exceedsBillLimit ? "bill_limit" : error?.code;
+  return REFUSALS[code ?? ""] ?? "The purchase failed.";
+}
+
+function describeSpend(status: SpendStatus, quote: Quote | undefined): string {
+  const { purpose, amount, state } = status;
   const payment = `${formatCredits(amount)} for ${purpose === "quality" ? "premium quality" : "your bill"}`;
   switch (state) {
     case "pending":
@@ -33,7 +45,7 @@ function describeSpend({ purpose, amount, state, error }: SpendStatus): string {
     case "completed":
       return purpose === "quality" ? `You paid ${payment}.` : `Your bill is ${formatCredits(amount)} lower.`;
     case "refused":
-      return `${REFUSALS[error?.code ?? ""] ?? "The purchase failed."} Nothing was charged.`;
+      return `${describeRefusal(status, quote)} Nothing was charged.`;
     case "unknown":
       return `The payment of ${payment} was interrupted. The figures above show whether it was made.`;
   }
@@ -66,6 +78,10 @@ export class PurchasePanel {
       void this.#buy("bill", Math.round(Number(this.#billInput.value.replace(",", ".")) * 1e6));
     };
     this.#billInput.oninvalid = () => showOutcome("Enter an amount such as 0.25 or 0,25. Nothing was charged.");
+    for (const element of [this.#qualityButton, this.#billButton, this.#billInput]) {
+      // The focus stays after a purchase, so an Enter key that is held down would make the next one.
+      element.onkeydown = (event) => !(event.repeat && event.key === "Enter");
+    }
     playback.on("spend", (status) => this.#showSpend(status));
   }
 
@@ -75,7 +91,7 @@ export class PurchasePanel {
     setText("quality-offer", quote.entitlement ? "Add 1 hour of premium" : "Premium for 1 hour");
     setText("quality-price", formatCredits(quote.qualityPrice));
     setText("premium", quote.entitlement ? `Premium lasts until ${formatTime(quote.qualityExpiresAtMs)}.` : "");
-    const remaining = Math.max(quote.billAmount - quote.billSpent, 0);
+    const remaining = computeBillRemainder(quote);
     const paid = quote.billSpent > 0 ? `You have lowered this bill by ${formatCredits(quote.billSpent)}. ` : "";
     const limit = remaining > 0 ? `up to ${formatCredits(remaining)}${paid && " more"}` : "no further reduction";
     setText("bill-hint", `${paid}Billing allows ${limit} in this period.`);
@@ -99,7 +115,7 @@ export class PurchasePanel {
 
   async #buy(purpose: Order["purpose"], amount: number): Promise<void> {
     const quote = this.#quote;
-    if (!quote || this.#qualityButton.disabled) return;
+    if (!quote || !this.#isReady) return;
     this.#isSpending = true;
     this.#updateButtons();
     // Recent earnings may complete the amount. If they cannot be redeemed, the spend reports the consequence.
@@ -114,7 +130,7 @@ export class PurchasePanel {
   }
 
   #showSpend(status: SpendStatus): void {
-    showOutcome(describeSpend(status));
+    showOutcome(describeSpend(status, this.#quote));
     this.#isSpending = status.state === "pending";
     if (!this.#isSpending) {
       this.#lockButtons();
@@ -131,8 +147,15 @@ export class PurchasePanel {
     }, LOCK_MS);
   }
 
+  get #isReady(): boolean {
+    return this.#quote !== undefined && this.#isLedgerAvailable && !this.#isSpending && this.#lockTimer === undefined;
+  }
+
   #updateButtons(): void {
-    const isReady = this.#quote && this.#isLedgerAvailable && !this.#isSpending && this.#lockTimer === undefined;
-    this.#qualityButton.disabled = this.#billButton.disabled = !isReady;
+    for (const button of [this.#qualityButton, this.#billButton]) {
+      // A disabled button loses the keyboard's focus, so the one that has it is only marked, and ignores its clicks.
+      button.disabled = !this.#isReady && !button.matches(":focus-visible");
+      button.setAttribute("aria-disabled", String(!this.#isReady));
+    }
   }
 }

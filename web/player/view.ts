@@ -22,6 +22,11 @@ export function formatCredits(microCredits: number): string {
   return (microCredits / 1e6).toFixed(6).replace(/0{1,4}$/, "");
 }
 
+/** Returns `text` as one argument of a POSIX shell's command. */
+export function quoteArgument(text: string): string {
+  return /^[\w@+.:/-]+$/.test(text) ? text : `'${text.replace(/'/g, "'\\''")}'`;
+}
+
 function formatBytes(byteCount: number): string {
   return `${(byteCount / 1e6).toFixed(1)} MB`;
 }

@@ -1,5 +1,6 @@
 // A purchase has one effect, at the price shown, on every device of the account.
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { after, afterEach, before, beforeEach, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { findSkipReason, launchBrowser, Player } from "./browser.js";
@@ -119,6 +120,65 @@ describe("purchases on the player page", { skip: findSkipReason("chrome") }, () 
     await typeAmount("abc");
     await pressButton(player, "#pay-bill", "Nothing was charged");
     assert.equal(await readCash("comma"), CASH - 250_000);
+  });
+
+  test("a purchase with the keyboard keeps the focus, and a held key makes no second one", async () => {
+    const player = await openBuyer("typist");
+    const { keyboard } = player.page;
+    const waitForLock = (isLocked) =>
+      player.waitUntil(`the lock is ${isLocked}`, (text) => window["pay-bill"].ariaDisabled === text, `${isLocked}`);
+    const readFocus = () => player.page.evaluate(() => document.activeElement.id);
+    await player.page.focus("#bill-amount");
+    await keyboard.press("Tab");
+    await keyboard.down("Enter");
+    await waitForText(player, "purchase", "Your bill is 0.10 lower");
+    assert.equal(await readFocus(), "pay-bill");
+    await waitForText(player, "bill-hint", "lowered this bill by 0.10");
+    await waitForLock(false);
+    assert.equal(await readFocus(), "pay-bill");
+
+    await keyboard.down("Enter"); // This is a repetition.
+    await keyboard.up("Enter");
+    assert.equal(await player.page.evaluate(() => window["pay-bill"].ariaDisabled), "false");
+    // The second press meets a button that is locked, but not disabled.
+    await player.page.evaluate(() => [0, 1].forEach(() => document.activeElement.click()));
+    await waitForText(player, "bill-hint", "lowered this bill by 0.20");
+    await waitForLock(false);
+    assert.equal(await readCash("typist"), CASH - 200_000);
+  });
+
+  test("a bill amount above the cash names the limit of billing only if it exceeds that too", async () => {
+    await cluster.run("deposit", "poor", 100_000);
+    await cluster.run("bill-amount", "poor", 300_000);
+    const player = await Player.open(context, cluster, "poor");
+    await player.page.locator("#bill-amount").fill("0.31");
+    await pressButton(player, "#pay-bill", "Billing allows no further reduction of that size");
+    await player.page.locator("#bill-amount").fill("0.30");
+    await pressButton(player, "#pay-bill", "Not enough cash");
+  });
+
+  test("the suggested command passes any account to a shell as one argument", async () => {
+    for (const [account, separator] of [
+      [`o'brien; echo "$HOME" *`, []],
+      ["-x", ["--"]],
+    ]) {
+      const page = await context.newPage();
+      await page.goto(`${cluster.originUrl}/?${new URLSearchParams({ account })}`);
+      await page.waitForFunction(() => window["funding-command"].textContent);
+      const command = await page.$eval("#funding-command", (element) => element.textContent);
+      await page.close();
+      const output = execFileSync("sh", ["-c", `chunkpay() { printf '%s\\n' "$@"; }; ${command}`], {
+        encoding: "utf8",
+      });
+      assert.deepEqual(output.trimEnd().split("\n"), [
+        "deposit",
+        "--class",
+        "allowance",
+        ...separator,
+        account,
+        "5000000",
+      ]);
+    }
   });
 
   test("the outcome of a purchase is on screen", async () => {
