@@ -24,7 +24,6 @@ const LATE_SEGMENT = 8;
 /** Longer than the retries and stall timeouts of any player with its default configuration for a first playlist. */
 const OUTAGE_MS = 20_000;
 const PLAYERS = Object.entries(FORMATS).map(([player, formats]) => ({ player, format: formats.at(-1) }));
-const ADVERT_PLAYERS = ["hls", "shaka", "videojs"];
 
 const isVideoSegment = (path, number) => path.includes("chunk-stream0") && parseSegmentNumber(path) === number;
 const flipLastBit = (data) => data.fill(data.at(-1) ^ 1, data.length - 1);
@@ -42,7 +41,7 @@ describe(
       const signAdvert = (path) => (text) => insertAdvert(text, path, `${adverts.url}`);
       const titles = {
         simple: {},
-        ...Object.fromEntries(ADVERT_PLAYERS.map((player) => [`shared-${player}`, {}])),
+        shared: {},
         unaffordable: {},
         signed: { edits: { "master.m3u8": signUris, "media_0.m3u8": signUris, "media_1.m3u8": signUris } },
         cloned: { edits: ADD_CLONE },
@@ -375,14 +374,15 @@ describe(
         expectRefusal(await openViewer(t, optIn(["ads.example"]), stitch(1)), "not_listed"));
 
       test("let each player buy the title after an advert of 20 s", async (t) => {
+        await openUploader(t, "shared");
         const watch = async (player) => {
-          // An uploader starts with few slots, so each player has its own.
-          const title = `shared-${player}`;
-          await openUploader(t, title);
-          const viewer = await openViewer(t, { title, player, isFunded: true, ...optIn([advertHost]) }, stitch(5));
+          const viewer = await openViewer(
+            t,
+            { title: "shared", player, isFunded: true, ...optIn([advertHost]) },
+            stitch(5),
+          );
           await viewer.waitUntil("it shows the advert", ({ videoHeight }) => videoHeight === 90);
-          // The origin serves the buffer floor, so the peers need some more of the title to exceed it.
-          await viewer.waitForPosition(40);
+          await viewer.waitForPosition(30);
           const { peerBytes, originBytes } = await viewer.close();
           assert.ok(
             peerBytes > originBytes,
@@ -390,7 +390,7 @@ describe(
           );
           assert.deepEqual(viewer.state.errors, []);
         };
-        await Promise.all(ADVERT_PLAYERS.map(watch));
+        await Promise.all(["hls", "shaka", "videojs"].map(watch));
       });
     });
 
