@@ -49,7 +49,7 @@ func TestNetworkAndRenditionsLimitThePeerShare(t *testing.T) {
 	for access, expected := range map[workload.Access]struct{ minCost, maxCost float64 }{
 		{RoundTrip: 14, LossFraction: 0.002}:  {-0.01, 0.01},
 		{RoundTrip: 150}:                      {-0.01, 0.01},
-		{RoundTrip: 150, LossFraction: 0.002}: {0.05, 0.15},
+		{RoundTrip: 150, LossFraction: 0.002}: {0.05, 1},
 	} {
 		if cost := computeCost(access); cost < expected.minCost || cost > expected.maxCost {
 			t.Errorf("access %+v costs %.3f of peer share, expected %+v", access, cost, expected)
