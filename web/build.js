@@ -13,7 +13,9 @@ rmSync("dist", { recursive: true, force: true });
 
 const { version } = JSON.parse(readFileSync("package.json", "utf8"));
 const linkerFlags = `-ldflags=-s -w -X main.version=${version}`;
-execFileSync("go", ["build", "-trimpath", linkerFlags, "-o", "dist/chunkpay.wasm", "./wasm"], {
+// Inlining in the project's packages adds 56 kB to the download, and saves only 2% of the peer's CPU time.
+const compilerFlags = "-gcflags=github.com/novellastream/chunkpay/...=-l";
+execFileSync("go", ["build", "-trimpath", compilerFlags, linkerFlags, "-o", "dist/chunkpay.wasm", "./wasm"], {
   env: { ...process.env, GOOS: "js", GOARCH: "wasm" },
   stdio: "inherit",
 });
