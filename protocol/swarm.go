@@ -300,24 +300,3 @@ func (*Pong) Type() Type { return TypePong }
 
 // Transcode implements Message.
 func (*Pong) Transcode(*codec.Codec) {}
-
-// Report carries a player's statistics since its previous Report. It has no
-// reply. The values feed metrics only, since nothing can verify them.
-type Report struct {
-	PeerKiB, OriginKiB         uint32
-	PlayMillis, RebufferMillis uint32
-	// StartupMillis is the delay of a start or seek in the period, or 0.
-	StartupMillis uint32
-}
-
-// Type implements Message.
-func (*Report) Type() Type { return TypeReport }
-
-// Transcode implements Message.
-func (m *Report) Transcode(c *codec.Codec) {
-	c.Uint32(&m.PeerKiB)
-	c.Uint32(&m.OriginKiB)
-	c.Uint32(&m.PlayMillis)
-	c.Uint32(&m.RebufferMillis)
-	c.Uint32(&m.StartupMillis)
-}
