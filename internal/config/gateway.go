@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"strings"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/base/ratelimit"
@@ -14,6 +15,12 @@ const MaxGatewayConnections = 1 << 20
 
 // maxGatewayDelay keeps the delays of a gateway below the timeouts of clients.
 const maxGatewayDelay = 500 * time.Millisecond
+
+// Limits of gateway.reported_networks. Each name is a label of metrics and of stored rows.
+const (
+	maxReportedNetworkCount = 16
+	maxNetworkNameSize      = 64
+)
 
 // GatewaySettings is the [gateway] table, which applies to every gateway.
 type GatewaySettings struct {
@@ -37,6 +44,8 @@ type GatewaySettings struct {
 	// locality. A relative path is in the cluster directory.
 	NetworkList      string   `toml:"network_list,omitempty"`
 	NetworkDatabases []string `toml:"network_databases,omitempty"`
+	// ReportedNetworks names the networks whose playback is summed separately.
+	ReportedNetworks []string `toml:"reported_networks,omitempty"`
 	// LedgerRequests limits an account's ledger requests, over WebSocket and HTTP together.
 	LedgerRequests Rate `toml:"ledger_requests"`
 	// SwarmMessages limits an account's logins and its tracker and signalling messages.
@@ -83,8 +92,21 @@ func (s *GatewaySettings) validate() error {
 	return errors.Join(
 		validateGatewayRange("max_connections", s.MaxConnections, MaxGatewayConnections),
 		validateGatewayRange("max_account_connections", s.MaxAccountConnections, MaxGatewayConnections),
+		validateReportedNetworks(s.ReportedNetworks),
 		s.LedgerRequests.validate("ledger_requests"), s.SwarmMessages.validate("swarm_messages"), s.Offers.validate("offers"),
 	)
+}
+
+func validateReportedNetworks(names []string) error {
+	if len(names) > maxReportedNetworkCount {
+		return fmt.Errorf("gateway.reported_networks has %d names, expected at most %d", len(names), maxReportedNetworkCount)
+	}
+	for _, name := range names {
+		if strings.TrimSpace(name) == "" || len(name) > maxNetworkNameSize {
+			return fmt.Errorf("gateway.reported_networks has the name %q, expected 1 to %d bytes", name, maxNetworkNameSize)
+		}
+	}
+	return nil
 }
 
 func (r Rate) validate(name string) error {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/api/httpjson"
@@ -71,6 +72,13 @@ func (s *Server) sendDeliveries(ctx context.Context, deliveries []delivery.Deliv
 	}
 	_, failure := callBroker[struct{}](ctx, s, listOrder, wire.MethodReportDeliveries, deliveries)
 	return failure
+}
+
+// sendReports passes the sums of the viewers' reports to the brokers until ctx ends.
+func (s *Server) sendReports(ctx context.Context) {
+	var senders sync.WaitGroup
+	senders.Go(func() { s.hub.GetDeliveries().Run(ctx, s.sendDeliveries) })
+	senders.Wait()
 }
 
 // serveStatement returns the statement of the viewer's own account.

@@ -182,7 +182,7 @@ func (s *Server) serve(ctx context.Context) error {
 	group.Go(func() error { return public.Serve(s.connections.GetHTTPListener()) })
 	group.Go(func() error { return admin.Serve(s.adminListener) })
 	group.Go(func() error {
-		s.hub.GetDeliveries().Run(ctx, s.sendDeliveries)
+		s.sendReports(ctx)
 		return nil
 	})
 	var followers sync.WaitGroup

@@ -56,10 +56,6 @@ const (
 	SignatureCost = 10
 	// unprovenPerMinute and unprovenBurst cover the devices of a household. Further logins take a round trip more.
 	unprovenPerMinute, unprovenBurst = 12, 8
-	// ReportingDeviceCount is the number of an account's devices whose reports count in full.
-	ReportingDeviceCount = 4
-	// MaxReportedKiBPerSecond is 100 Mbit/s.
-	MaxReportedKiBPerSecond = 12_500
 )
 
 // Account is the state that the connections and HTTP requests of an account share.
@@ -180,23 +176,4 @@ func (t *Table) ChargeMessage(sender *Account, message protocol.RawMessage) *pro
 // IsLedgerRequest reports whether a broker answers message.
 func IsLedgerRequest(message protocol.RawMessage) bool {
 	return message.Type() >= protocol.TypeStartSession
-}
-
-// ChargeReport scales report down to the playback that sender has had the time for.
-func (t *Table) ChargeReport(sender *Account, report *protocol.Report) {
-	claimedMillis := max(
-		int64(report.PlayMillis)+int64(report.RebufferMillis)+int64(report.StartupMillis),
-		(int64(report.PeerKiB)+int64(report.OriginKiB))*1000/MaxReportedKiBPerSecond,
-	)
-	if report.StartupMillis > 0 {
-		// Each start-up is one sample of a histogram, however short it is.
-		claimedMillis = max(claimedMillis, 1000)
-	}
-	grantedMillis := t.limits[reportResource].TakeUpTo(&sender.Buckets[reportResource], claimedMillis, t.now)
-	if grantedMillis < claimedMillis {
-		report.StartupMillis = 0
-		for _, field := range []*uint32{&report.PeerKiB, &report.OriginKiB, &report.PlayMillis, &report.RebufferMillis} {
-			*field = uint32(int64(*field) * grantedMillis / claimedMillis)
-		}
-	}
 }

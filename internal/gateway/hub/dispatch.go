@@ -110,8 +110,8 @@ func (h *Hub) handleSwarmMessage(v *viewer, message protocol.RawMessage) *protoc
 		return h.releases.handleReleaseOpen(v, message)
 	case protocol.TypeOutcomes:
 		return h.swarms.handleOutcomes(v, message)
-	case protocol.TypeReport:
-		return h.swarms.handleReport(v, message)
+	case protocol.TypeReport, protocol.TypePackedReport:
+		return h.reports.handleReport(v, message)
 	default:
 		return protocol.Errorf(protocol.CodeMalformed, "message type %d is not a request", message.Type())
 	}

@@ -15,5 +15,6 @@ func (h *Hub) RegisterGauges(registerer prometheus.Registerer) {
 	addGauge("uploaders", "Viewers that a tracker can introduce.", h.viewers.countUploaders)
 	addGauge("rollout_percent", "Share of accounts that may use peers, under the settings and any signed order.", func() int { return int(h.access.rolloutPercent) })
 	registerer.MustRegister(prometheus.CollectorFunc(h.collectRequestLatency))
+	registerer.MustRegister(prometheus.CollectorFunc(h.reports.collectMetrics))
 	addGauge("trackers", "Brokers whose tracker the gateway reaches.", h.CountTrackers)
 }

@@ -87,6 +87,7 @@ type Hub struct {
 	sealedLogins sealedLogins
 	access       accessPolicy
 	swarms       swarmRegistrar
+	reports      *reportCollector
 	searches     searcher
 	signals      signalRelay
 	joins        joinTable
@@ -112,6 +113,7 @@ func New(options Options) *Hub {
 	h.outbox.hub, h.logins.hub, h.swarms.hub, h.searches.hub, h.backpressure.hub = h, h, h, h, h
 	h.signals.hub, h.tickets.hub, h.sweeper.hub, h.prober.hub = h, h, h, h
 	h.sealedLogins.hub = h
+	h.reports = newReportCollector(h)
 	for cause, name := range closeCauseNames {
 		h.closeCounters[cause] = h.Metrics.Closes.WithLabelValues(name)
 	}

@@ -7,15 +7,13 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/gateway/budget"
 	"github.com/novellastream/chunkpay/internal/gateway/trackerclient"
-	"github.com/novellastream/chunkpay/internal/rpc/delivery"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// swarmRegistrar checks what viewers announce and report, and keeps their trackers current.
+// swarmRegistrar checks what viewers announce, and keeps their trackers current.
 type swarmRegistrar struct {
-	hub        *Hub
-	deliveries delivery.Collector
+	hub *Hub
 }
 
 func (r *swarmRegistrar) handleAnnounce(v *viewer, message protocol.RawMessage) *protocol.Error {
@@ -105,22 +103,6 @@ func (v *viewer) checkMembership() *protocol.Error {
 	return nil
 }
 
-func (r *swarmRegistrar) handleReport(v *viewer, message protocol.RawMessage) *protocol.Error {
-	var report protocol.Report
-	decoder := codec.NewDecoder(message.Body())
-	report.Transcode(&decoder)
-	if refusal := protocol.ClassifyDecodeError(protocol.TypeReport, decoder.Finish()); refusal != nil {
-		return refusal
-	}
-	r.hub.Accounts.ChargeReport(v.account, &report)
-	r.hub.Metrics.RecordReport(&report)
-	r.deliveries.Add(v.account.ID, v.membership.Announce.Title, &report, r.hub.wallTime)
-	if m := &v.membership; report.OriginKiB > 0 && m.Tracker != nil {
-		m.OriginKiB, m.Changed = m.OriginKiB+report.OriginKiB, true
-	}
-	return nil
-}
-
 // syncMember brings the tracker of v's title up to date, unless v is unproven.
 func (r *swarmRegistrar) syncMember(v *viewer) {
 	if v.unproven == nil {
@@ -146,6 +128,3 @@ func (r *swarmRegistrar) mustUnlist(v *viewer) bool {
 	return v.unproven != nil || !v.locality.Policy.AllowsUpload() || r.hub.hasLoginExpired(v) ||
 		r.hub.now-v.lastReceivedAt >= protocol.IdleTimeout || v.offeredAt != 0 && r.hub.now-v.offeredAt >= offerTimeout
 }
-
-// GetDeliveries returns the sums of the viewers' reports. It needs no mutex.
-func (h *Hub) GetDeliveries() *delivery.Collector { return &h.swarms.deliveries }

@@ -76,6 +76,16 @@ func (t *Table) FindLocality(address netip.Addr) protocol.Locality {
 	return locality
 }
 
+// IndexNetworks returns the normalized name of each of networks, by the label that FindLocality gives it.
+func IndexNetworks(networks []string) map[uint32]string {
+	index := map[uint32]string{}
+	for _, network := range networks {
+		name := normalizeNetwork(network)
+		index[computeLabel(name)] = name
+	}
+	return index
+}
+
 func selectLengths(address netip.Addr) prefixLengths {
 	if address.Is4() {
 		return ipv4Lengths

@@ -21,7 +21,8 @@ var (
 		protocol.TypeGetBalance: "get_balance", protocol.TypeSpend: "spend",
 		protocol.TypeGetEntitlement: "get_entitlement", protocol.TypePurchase: "purchase", protocol.TypeRetireHandles: "retire_handles",
 		protocol.TypeReleaseOpen: "release_open", protocol.TypeJoin: "join", protocol.TypeGetDirectory: "get_directory",
-		protocol.TypeProof: "proof",
+		protocol.TypePackedReport: "report",
+		protocol.TypeProof:        "proof",
 	}
 )
 

@@ -1,29 +1,16 @@
-// Package delivery sums the bytes that viewers report for each title. Gateways send the sums
+// Package delivery sums what viewers report, by title and by audience. Gateways send the sums
 // to a broker, which stores them in the ledger's history.
 package delivery
 
 import (
 	"context"
-	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/base/codec"
-	"github.com/novellastream/chunkpay/internal/base/sleep"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
-)
-
-const (
-	// A gateway sends one title in each titleInterval on average, which bounds the load
-	// on the ledger. A catalogue of 10,000 titles takes about four minutes. Each batch
-	// costs a TLS handshake, so it is as large as an operation allows.
-	titleInterval   = 25 * time.Millisecond
-	minSendInterval = 5 * time.Second
-	// stopTimeout limits the sending of the remaining titles at the end.
-	stopTimeout = time.Second
 )
 
 // Delivery is what a gateway sends of one title.
@@ -85,40 +72,15 @@ func (c *Collector) takeDeliveries() (deliveries []Delivery) {
 
 // SelectBatch returns the longest prefix of queue whose encoding fits one op.ReportDeliveries.
 func SelectBatch(queue []Delivery) []Delivery {
-	var encoded []byte
-	return queue[:sort.Search(len(queue), func(index int) bool {
-		encoded = codec.Append(encoded[:0], BuildOperation(queue[:index+1]))
-		return len(encoded) > op.MaxPayloadSize
-	})]
+	return selectPrefix(queue, func(batch []Delivery) op.Operation { return BuildOperation(batch) })
 }
 
 // Run passes the sums to send until ctx ends, and then the remaining ones. It repeats
 // a batch after a retryable refusal, but not after an unknown outcome, so nothing counts twice.
 func (c *Collector) Run(ctx context.Context, send func(context.Context, []Delivery) *protocol.Error) {
-	var queue []Delivery
-	delay := minSendInterval
-	sendBatch := func(ctx context.Context) (hasMore bool) {
-		if len(queue) == 0 {
-			queue = c.takeDeliveries()
-		}
-		batch := SelectBatch(queue)
-		if delay = minSendInterval; len(batch) == 0 {
-			return false
-		}
+	sendBatches(ctx, c.takeDeliveries, SelectBatch, func(ctx context.Context, batch []Delivery) *protocol.Error {
 		failure := send(ctx, batch)
 		c.hasLastSendFailed.Store(failure != nil)
-		if failure == nil || failure.Reason == protocol.CodeUnknown || !failure.Reason.Retryable() {
-			queue, delay = queue[len(batch):], max(delay, time.Duration(len(batch))*titleInterval)
-		}
-		return failure == nil
-	}
-	// A batch in transit at the end of ctx is completed, since its outcome would be unknown.
-	sending, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	defer cancel()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(stopTimeout, cancel) })()
-	for sleep.For(ctx, delay) == nil {
-		sendBatch(sending)
-	}
-	for sendBatch(sending) {
-	}
+		return failure
+	})
 }
