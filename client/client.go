@@ -181,7 +181,7 @@ func (c *Client) Close(ctx context.Context) error {
 // acknowledged, so they are not worth a reconnection.
 func (c *Client) isDrained() bool {
 	link := c.connection.link
-	canRelease := link != nil && (link.writing || c.earner.retiring || len(c.swarm.releases) > 0)
+	canRelease := link != nil && (link.writing || c.earner.retiring || len(c.swarm.releases) > 0 || !c.swarm.reportDeadline.IsZero())
 	return c.redeemer.isEmpty() && !c.opener.openInFlight && !canRelease && !c.hasCallbacks()
 }
 

@@ -89,7 +89,7 @@ func TestAnnounceWaitsForAFrameUnlessSignificant(t *testing.T) {
 		advanceTime(ExchangeInterval - 31*time.Second)
 		f.requireFrames("alice")
 		advanceTime(time.Second)
-		f.requireFrames("alice", []protocol.Type{protocol.TypeAnnounce, protocol.TypeReport})
+		f.requireFrames("alice", []protocol.Type{protocol.TypeAnnounce, protocol.TypePackedReport})
 		published := f.findConn(client).Announce
 		testutil.RequireEqual(t, "extrapolated position", published.Position, 5099)
 		testutil.RequireEqual(t, "nonce", published.Nonce, client.Handle().Nonce)

@@ -34,7 +34,7 @@ func TestPreparedTitleCostsNoFrameOfItsOwn(t *testing.T) {
 		f.requireFrames("alice")
 		advanceTime(ExchangeInterval)
 		// No message of that frame has a reply, so the gateway's heartbeat follows it.
-		f.requireFrames("alice", []protocol.Type{protocol.TypeReport, protocol.TypeAnnounce, protocol.TypeReport}, []protocol.Type{protocol.TypePong})
+		f.requireFrames("alice", []protocol.Type{protocol.TypePackedReport, protocol.TypeAnnounce, protocol.TypePackedReport}, []protocol.Type{protocol.TypePong})
 	})
 }
 

@@ -17,9 +17,9 @@ func TestReportIsSentWhileItsTitleIsAnnounced(t *testing.T) {
 			title    string
 			expected []protocol.Type
 		}{
-			{"first", []protocol.Type{protocol.TypeAnnounce, protocol.TypeReport}},
-			{"second", []protocol.Type{protocol.TypeReport, protocol.TypeAnnounce}},
-			{"", []protocol.Type{protocol.TypeReport, protocol.TypeAnnounce}},
+			{"first", []protocol.Type{protocol.TypeAnnounce, protocol.TypePackedReport}},
+			{"second", []protocol.Type{protocol.TypePackedReport, protocol.TypeAnnounce}},
+			{"", []protocol.Type{protocol.TypePackedReport, protocol.TypeAnnounce}},
 		} {
 			client.Report(Report{OriginKiB: 1})
 			testutil.RequireNoError(t, client.Announce(Announce{Title: step.title}))

@@ -33,7 +33,9 @@ type swarm struct {
 	// deferredRequests start other requests that wait for a frame.
 	deferredRequests []func(now time.Time)
 	report           Report
-	outcomes         []protocol.Outcome
+	// reportDeadline is zero unless the report forces a frame.
+	reportDeadline time.Time
+	outcomes       []protocol.Outcome
 	// earlierReports holds the encoded reports on the published title, once another has been announced.
 	earlierReports []byte
 	tickets        ticketRenewer
@@ -111,17 +113,6 @@ func (s *swarm) announceAgain(deadline time.Time) {
 	}
 }
 
-// Report adds a player's statistics to the next frame. It never forces one.
-func (c *Client) Report(report Report) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.swarm.report.PeerKiB += report.PeerKiB
-	c.swarm.report.OriginKiB += report.OriginKiB
-	c.swarm.report.PlayMillis += report.PlayMillis
-	c.swarm.report.RebufferMillis += report.RebufferMillis
-	c.swarm.report.StartupMillis = max(c.swarm.report.StartupMillis, report.StartupMillis)
-}
-
 // FindPeers asks for up to count (at most 24) uploaders that suit the last
 // Announce, and passes them to Handlers.Peers. Calls made while a request is
 // pending share its reply.
@@ -167,7 +158,7 @@ func (s *swarm) recordConnection(now time.Time) {
 
 // findDeadline returns when a message of the swarm forces a frame, or zero.
 func (s *swarm) findDeadline(now time.Time) time.Time {
-	return findEarliest(s.findSignalDeadline(now), s.announceDeadline, s.tickets.findDeadline())
+	return findEarliest(s.findSignalDeadline(now), s.announceDeadline, s.reportDeadline, s.tickets.findDeadline())
 }
 
 // startDeferredRequests adds the requests that wait for a frame to one that is being sent.
@@ -209,12 +200,4 @@ func (s *swarm) appendMessages(frame []byte, nonce payword.Nonce, now time.Time)
 		s.signalDeadline = time.Time{}
 	}
 	return s.appendSignals(frame, &s.releases)
-}
-
-func (s *swarm) appendReport(frame []byte) []byte {
-	if s.report != (Report{}) {
-		frame = protocol.AppendMessage(frame, 0, &s.report)
-		s.report = Report{}
-	}
-	return s.appendOutcomes(frame)
 }

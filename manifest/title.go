@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"sort"
 	"sync/atomic"
 	"time"
@@ -94,6 +95,12 @@ func (t *Title) Entry() string { return t.root.entry }
 
 // Tracks returns the tracks, indexed by ChunkID.Track. The caller must not modify them.
 func (t *Title) Tracks() []Track { return t.tracks }
+
+// IsMainTrack reports whether the track with the given index is video, or audio in a title without video.
+func (t *Title) IsMainTrack(index uint16) bool {
+	isVideo := func(track Track) bool { return track.Kind == Video }
+	return isVideo(t.tracks[index]) || t.tracks[index].Kind == Audio && !slices.ContainsFunc(t.tracks, isVideo)
+}
 
 // Contains reports whether id is a chunk of the title.
 func (t *Title) Contains(id ChunkID) bool {

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"net/url"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -27,6 +28,7 @@ import (
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/peer"
 	"github.com/novellastream/chunkpay/peer/webrtc"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -35,6 +37,9 @@ const (
 	handoverTimeout = 300 * time.Millisecond
 	closeTimeout    = 10 * time.Second
 )
+
+// platforms has the label of the reports on each operating system.
+var platforms = map[string]protocol.Platform{"android": protocol.PlatformAndroid, "ios": protocol.PlatformIOS}
 
 // Config configures a Session.
 type Config struct {
@@ -250,7 +255,10 @@ func (s *Session) Open(title *Title) (string, error) {
 		CacheDirectory: s.resolveTitleCache(title.Name), Seeder: s.getSeeder(), Previous: previous,
 		// Other apps can reach the port, but cannot guess the path.
 		PathPrefix: "/" + rand.Text(),
-		Peer:       peer.Config{Connection: connection, Transports: []peer.Transport{s.transport}, Uplink: &s.uplink, Settings: settings, Logger: slog.Default()},
+		Peer: peer.Config{
+			Connection: connection, Transports: []peer.Transport{s.transport}, Uplink: &s.uplink, Settings: settings,
+			Platform: platforms[runtime.GOOS], Logger: slog.Default(),
+		},
 	}
 	if title.StitchedURL != "" {
 		options.Stitching = &watch.Stitching{PlaylistURL: title.StitchedURL, BaseURLs: strings.Fields(title.BaseURLs), AdvertHosts: strings.Fields(title.AdvertHosts)}

@@ -130,10 +130,12 @@ func (s *Session) getViewer() *watch.Viewer {
 }
 
 // SetPlayhead reports the position on screen. Call it about once a second, so that
-// the requests of a player that reads far ahead can wait for peers.
+// the requests of a player that reads far ahead can wait for peers, and the reports of playback are exact.
 func (s *Session) SetPlayhead(milliseconds int64) {
 	if viewer := s.getViewer(); viewer != nil {
-		viewer.Peer.SetPlayhead(time.Duration(milliseconds) * time.Millisecond)
+		playTime := time.Duration(milliseconds) * time.Millisecond
+		viewer.Peer.SetPlayhead(playTime)
+		viewer.Monitor.SetPlayhead(playTime)
 	}
 }
 
@@ -150,6 +152,7 @@ func (s *Session) StopPlayback() {
 // at once if uploading is or becomes off, the app enters the background, playback resumes, or Open or Close is called.
 func (s *Session) Linger() {
 	if viewer := s.getViewer(); viewer != nil {
+		viewer.Monitor.Flush()
 		viewer.Peer.Linger(s.ctx)
 	}
 }

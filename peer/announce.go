@@ -36,8 +36,7 @@ type announcer struct {
 
 	announced client.Announce
 	// A zero announcedAt makes the next announcement immediate.
-	announcedAt                        time.Time
-	reportedPeerKiB, reportedOriginKiB uint32
+	announcedAt time.Time
 	// playbackStart is when chunk 0 was due, by the first announcement after a join or a seek.
 	// A lead over that schedule of more than leadLimit is worth a frame.
 	playbackStart time.Time
@@ -56,6 +55,7 @@ func (a *announcer) announceLocked(now time.Time) {
 			a.announced, a.announcedAt = client.Announce{}, time.Time{}
 			a.sendAnnounceLocked()
 		}
+		a.env.sendReportLocked() // A viewer without peers has no announcement that could take it.
 		return
 	}
 	spareKbps, elapsed := a.uploader.computeSpareKbpsLocked(now), now.Sub(a.announcedAt)
@@ -127,19 +127,13 @@ func (a *announcer) hasPositionDriftedLocked(now time.Time) bool {
 }
 
 // sendAnnounceLocked passes the announcement to the client, together with the
-// bytes received since the previous one.
+// report on the time since the previous one.
 func (a *announcer) sendAnnounceLocked() {
 	if a.env.handedOver {
 		return // The next Peer speaks for the connection.
 	}
-	a.sendReportLocked()
+	a.env.sendReportLocked()
 	if err := a.env.client.Announce(a.announced); err != nil {
 		a.env.logger.Warn("announcement failed", "error", err)
 	}
-}
-
-func (a *announcer) sendReportLocked() {
-	peerKiB, originKiB := uint32(a.env.statistics.PeerBytes>>10), uint32(a.env.statistics.OriginBytes>>10)
-	a.env.client.Report(client.Report{PeerKiB: peerKiB - a.reportedPeerKiB, OriginKiB: originKiB - a.reportedOriginKiB})
-	a.reportedPeerKiB, a.reportedOriginKiB = peerKiB, originKiB
 }

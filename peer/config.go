@@ -10,6 +10,7 @@ import (
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // Config configures a Peer. Only Title is required.
@@ -36,7 +37,9 @@ type Config struct {
 	Policy   Policy
 	// Network is an opaque label of the viewer's network, or 0. The tracker
 	// prefers uploaders with the same label.
-	Network  uint32
+	Network uint32
+	// Platform labels the Peer's reports.
+	Platform protocol.Platform
 	Observer Observer
 	Logger   *slog.Logger
 }

@@ -3,7 +3,6 @@ package peer
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -41,6 +40,7 @@ type environment struct {
 	exclusions     exclusionList
 	filterEvidence filterEvidence
 	statistics     Statistics
+	reporter       reporter
 }
 
 // isSharedAudio reports whether track may travel on the pairs of another track.
@@ -82,11 +82,7 @@ func (e *environment) findTransport(kinds uint8) Transport {
 	return nil
 }
 
-func (e *environment) isMainTrack(track uint16) bool {
-	tracks := e.title.Tracks()
-	isVideo := func(track manifest.Track) bool { return track.Kind == manifest.Video }
-	return isVideo(tracks[track]) || tracks[track].Kind == manifest.Audio && !slices.ContainsFunc(tracks, isVideo)
-}
+func (e *environment) isMainTrack(track uint16) bool { return e.title.IsMainTrack(track) }
 
 // hasTicketLocked reports whether other viewers would accept the Peer's offers for the
 // track that it plays.

@@ -100,7 +100,7 @@ func (c *Connection) beginHandOver(earlier *earlierPeer) bool {
 	if c.peer != p || p.closed {
 		return false
 	}
-	p.announcer.sendReportLocked()
+	p.sendReportLocked()
 	p.handedOver, p.announcer.isLeaving = true, true
 	p.broadcastStatusLocked(now)
 	p.failReadsLocked()

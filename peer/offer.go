@@ -47,6 +47,7 @@ func (s *source) connect(transport Transport) (Conn, error) {
 	case answer := <-s.answer:
 		conn, err := connect(answer)
 		s.recordConnection(err)
+		s.countAttempt(conn, err)
 		return conn, err
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)

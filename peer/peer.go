@@ -60,6 +60,7 @@ func New(config Config) (*Peer, error) {
 		title: config.Title, transports: config.Transports, policy: policy, observer: config.Observer,
 		logger:   cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		settings: config.Settings, peersEnabled: true, exclusions: make(exclusionList),
+		reporter: reporter{pending: client.Report{Platform: config.Platform}},
 	}}
 	p.createParts(&config)
 	p.ctx, p.cancel = context.WithCancel(context.Background())

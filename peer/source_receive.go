@@ -19,6 +19,8 @@ type assembly struct {
 	chunk        *manifest.Chunk
 	buffer       *chunkBuffer
 	receivedSize int
+	// relayedSize is the part of receivedSize that a TURN server has carried.
+	relayedSize int
 }
 
 // readMessages handles the uploader's messages until the connection ends.
@@ -196,13 +198,19 @@ func (s *source) receivePiece(conn Conn, piece *peerwire.Piece, current *assembl
 	}
 	size, err := io.ReadFull(conn, remaining[:piece.Size])
 	s.recordPiece(size)
+	if usesTURN(conn) {
+		current.relayedSize += size
+	}
 	if current.receivedSize += size; err != nil || current.receivedSize < chunk.Size {
 		return err
 	}
 	if err := chunk.Verify(data); err != nil {
 		return fmt.Errorf("%w: %w", peerwire.ErrViolation, err)
 	}
-	s.peer.storeChunk(chunk.ID, data, SourcePeer, func(now time.Time) { err = s.payLocked(chunk, now) })
+	s.peer.storeChunk(chunk.ID, data, SourcePeer, func(now time.Time) {
+		s.countReceivedLocked(current)
+		err = s.payLocked(chunk, now)
+	})
 	current.buffer.release()
 	*current = assembly{}
 	return err
@@ -231,7 +239,7 @@ func (s *source) discardAssembly(current *assembly) {
 		current.buffer.release()
 		s.peer.mutex.Lock()
 		defer s.peer.mutex.Unlock()
-		s.peer.statistics.PeerBytes += int64(current.receivedSize)
+		s.countReceivedLocked(current)
 	}
 }
 
@@ -246,7 +254,6 @@ func (s *source) payLocked(chunk *manifest.Chunk, now time.Time) error {
 	}
 	s.requests, s.isReceiving = slices.Delete(s.requests, position, position+1), false
 	s.recentBytes += float64(chunk.Size)
-	s.peer.statistics.PeerBytes += int64(chunk.Size)
 
 	payments, err := s.plan.Payer.Pay(chunk.Size)
 	if err != nil {

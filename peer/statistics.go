@@ -22,7 +22,10 @@ type Statistics struct {
 	// OriginBytes and PeerBytes count all chunk bytes received, including
 	// duplicates and, from peers, corrupt or incomplete chunks.
 	OriginBytes, PeerBytes int64
-	// ReadBytes is the part of those that the player has read, each chunk once.
+	// TURNBytes is the part of PeerBytes that a TURN server has relayed, and LocalBytes the part that
+	// came directly from the viewer's own network.
+	TURNBytes, LocalBytes int64
+	// ReadBytes is the part of all received bytes that the player has read, each chunk once.
 	ReadBytes int64
 	// BufferedBytes is the part that is ahead of the play position and unread.
 	BufferedBytes int64

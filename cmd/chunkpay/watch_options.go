@@ -25,6 +25,7 @@ import (
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/peer"
 	"github.com/novellastream/chunkpay/peer/webrtc"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // maxUploadMbit exceeds any link, and keeps the rate in bit/s far from an overflow of int64.
@@ -98,7 +99,7 @@ func (f *watchFlags) buildOptions(command *cobra.Command, name string) (options 
 	options = watch.Options{
 		Name: name, TitleURL: f.titleURL, EntitlementCarrier: watch.Carrier(f.entitlementCarrier),
 		CacheDirectory: filepath.Join(accountDirectory, "cache", name),
-		Peer: peer.Config{Uplink: new(peer.Uplink), Logger: slog.Default(), Settings: peer.Settings{
+		Peer: peer.Config{Platform: protocol.PlatformWatch, Uplink: new(peer.Uplink), Logger: slog.Default(), Settings: peer.Settings{
 			MonthlyUploadLimit:  int64(math.Ceil(f.monthlyUploadGB * 1e9)),
 			UploadBitsPerSecond: int64(f.uploadMbit * 1e6), CacheSize: max(1, int64(f.cacheMiB)<<20), OriginOnly: f.originOnly,
 		}},

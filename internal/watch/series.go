@@ -16,6 +16,7 @@ const nextTitlePrefix = "/chunkpay.next/"
 
 // handOver is [peer.Peer.HandOver], and releases the Viewer's resources once its Peer has closed.
 func (v *Viewer) handOver() {
+	v.Monitor.Flush()
 	closed := v.Peer.HandOver()
 	go func() {
 		<-closed

@@ -199,6 +199,7 @@ func (v *Viewer) startPeer(ctx context.Context, options Options) error {
 	if v.Peer, err = peer.New(config); err != nil {
 		return err
 	}
+	v.Monitor = playback.NewMonitor(title, v.Peer.ReportPlayback)
 	if options.Entitlement != nil {
 		v.SetEntitlement(*options.Entitlement)
 	}
@@ -257,6 +258,7 @@ func (v *Viewer) GetStatus() Status {
 // Close closes the Peer, which redeems the earnings, and releases the Viewer's resources.
 func (v *Viewer) Close(ctx context.Context) error {
 	defer v.stop()
+	v.Monitor.Flush()
 	return v.Peer.Close(ctx)
 }
 

@@ -26,6 +26,8 @@ type Files struct {
 	Title *manifest.Title
 	// Peer must have been created for Title.
 	Peer *peer.Peer
+	// Monitor, which may be nil, sees each read.
+	Monitor *Monitor
 }
 
 // File is one file of a title. It implements io.ReadSeeker, and reading it moves
@@ -109,11 +111,13 @@ func (f *File) Read(buffer []byte) (int, error) {
 		if err != nil {
 			return 0, err
 		}
+		finishRead := f.files.Monitor.beginRead(chunk)
 		data, _, err := f.files.Peer.ReadChunk(f.ctx, chunk.ID, f.data)
 		if err == nil {
 			f.pacedUntil = f.pacedUntil.Add(f.files.Peer.ComputeReadTime(chunk))
 			err = sleep.Until(f.ctx, f.pacedUntil)
 		}
+		finishRead(err == nil)
 		if err != nil {
 			// A failed read may have overwritten the previous chunk.
 			f.data = f.data[:0]

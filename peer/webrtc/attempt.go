@@ -56,6 +56,7 @@ func (a *attempt) createPayload(ctx context.Context, kind descriptionType) ([]by
 		a.transport.reportProblem(err)
 		return nil, err
 	}
+	a.recordCandidates(candidates)
 	a.transport.config.Network.recordCandidates(a.plan, candidates, time.Now())
 	return compressDescription(sdp, predictCandidates(a.plan.mappings, candidates)...)
 }
@@ -65,6 +66,7 @@ func (a *attempt) applyPayload(ctx context.Context, kind descriptionType, payloa
 	if err != nil {
 		return err
 	}
+	a.recordCandidates(parseCandidates(sdp))
 	return a.setRemoteDescription(ctx, kind, sdp)
 }
 
@@ -84,6 +86,7 @@ func (a *attempt) complete(ctx context.Context) (peer.Conn, error) {
 		err = context.Cause(ctx)
 	} else if isClosed(a.opened) {
 		a.transport.config.Network.recordSuccess()
+		a.followRoute()
 		return a.connection, nil
 	}
 	if a.transport.config.Network.recordFailure(a.plan, time.Now()) == reportedFailureCount {

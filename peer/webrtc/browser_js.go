@@ -60,6 +60,7 @@ func buildConfiguration(plan *connectionPlan) map[string]any {
 // js/wasm has one thread and no preemption, so checking and closing a channel
 // needs no lock.
 type connection struct {
+	route
 	platform                *platform
 	plan                    *connectionPlan
 	peerConnection, channel js.Value

@@ -15,6 +15,7 @@ import (
 
 // connection is one PeerConnection with a data channel for the byte stream, and one for datagrams.
 type connection struct {
+	route
 	plan           *connectionPlan
 	peerConnection *pion.PeerConnection
 	channel        *pion.DataChannel

@@ -386,6 +386,7 @@ export class Chunkpay {
     clearInterval(this.#timer);
     this.#reloader.close();
     this.#succession?.stopWaiting();
+    this.#reportPlayback();
     this.#session = this.#player = undefined;
     this.#loader.meter.setSession(undefined);
     this.#cache.close();
@@ -418,7 +419,7 @@ export class Chunkpay {
     const media = this.#player?.getMedia();
     if (media && media !== this.#monitor?.media) {
       this.#loader.timeline.media = media;
-      this.#monitor = new PlaybackMonitor(media, signal);
+      this.#monitor = new PlaybackMonitor(media, this.#loader.timeline, this.#player?.platform, signal);
       addListener(media, "loadeddata", () => void this.#startIfBuffered(), signal);
       // Unlike a timer, these events are not throttled in a background tab.
       for (const type of ["timeupdate", "seeking"]) addListener(media, type, () => this.#sendPlayhead(), signal);
@@ -456,8 +457,12 @@ export class Chunkpay {
     }
     this.#runInBackground(session.addOriginBytes(meter.takeByteCount()));
     this.#runInBackground(this.#succession?.prepareNextTitle(session));
-    if (this.#monitor) this.#runInBackground(session.reportPlayback(this.#monitor.takeReport()));
+    this.#reportPlayback();
     this.#runInBackground(session.getStatistics().then((status) => this.#recordStatus(status)));
+  }
+
+  #reportPlayback(): void {
+    if (this.#session && this.#monitor) this.#runInBackground(this.#session.reportPlayback(this.#monitor.takeReport()));
   }
 
   #recordStatus(status: CoreStatus): void {

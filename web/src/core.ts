@@ -199,8 +199,13 @@ export interface CoreSeeder {
 }
 
 export interface PlaybackReport {
+  /** A value of the protocol's `Platform`. */
+  platform: number;
   playMs: number;
+  playedKib: number;
+  lowBufferMs: number;
   rebufferMs: number;
+  stallCount: number;
   startupMs: number;
 }
 

@@ -44,6 +44,8 @@ export interface Track {
   name: string;
   kind: (typeof TRACK_KINDS)[number];
   isPremium: boolean;
+  /** The mean rate. */
+  bytesPerMs: number;
   pages: Page[];
 }
 
@@ -303,8 +305,10 @@ function comparePositions(left: Position, right: Position): number {
 
 function decodeTrack(decoder: Decoder, index: number): Track {
   const [name, kind] = [decoder.readString(), TRACK_KINDS[decoder.readInteger(1)]];
-  const track: Track = { index, name, kind, isPremium: decoder.readInteger(1) === 1, pages: [] };
-  decoder.readArray(4 + 8 + 4); // The chunk count, byte count and duration.
+  const isPremium = decoder.readInteger(1) === 1;
+  decoder.readArray(4); // The chunk count.
+  const [byteCount, durationMs] = [decoder.readInteger(8), decoder.readInteger(4)];
+  const track: Track = { index, name, kind, isPremium, bytesPerMs: byteCount / Math.max(durationMs, 1), pages: [] };
   const decodePosition = () => ({ path: decoder.readString(), offset: decoder.readInteger(8) });
   track.pages = decoder.readList((pageIndex) => {
     const hash = decoder.readArray(HASH_BYTES);

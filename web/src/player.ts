@@ -2,6 +2,8 @@
 
 /** What the core needs from a player. */
 export interface Player {
+  /** The label of its playback reports. A custom adapter may leave it out, and is then `other`. */
+  readonly platform?: "hls.js" | "shaka" | "dash.js" | "video.js";
   getMedia(): HTMLMediaElement | null | undefined;
   /**
    * Captures the position and the viewer's tracks, because the entitlement has started or ended, and the top playlist

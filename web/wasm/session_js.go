@@ -12,6 +12,7 @@ import (
 	"github.com/novellastream/chunkpay/manifest"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/peer"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 const (
@@ -106,12 +107,12 @@ func (s *session) setEntitlement(arguments []js.Value) (any, error) {
 }
 
 func (s *session) reportPlayback(arguments []js.Value) (any, error) {
-	if viewer, report := s.Peer.Client(), arguments[0]; viewer != nil {
-		viewer.Report(client.Report{
-			PlayMillis: uint32(report.Get("playMs").Float()), RebufferMillis: uint32(report.Get("rebufferMs").Float()),
-			StartupMillis: uint32(report.Get("startupMs").Float()),
-		})
-	}
+	readField := func(name string) uint32 { return uint32(arguments[0].Get(name).Float() + 0.5) }
+	s.Peer.ReportPlayback(client.Report{
+		Platform: protocol.Platform(readField("platform")), PlayMillis: readField("playMs"), PlayedKiB: readField("playedKib"),
+		LowBufferMillis: readField("lowBufferMs"), RebufferMillis: readField("rebufferMs"), StallCount: readField("stallCount"),
+		StartupMillis: readField("startupMs"),
+	})
 	return nil, nil
 }
 

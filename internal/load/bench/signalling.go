@@ -156,11 +156,13 @@ func (p *pair) handleAnswer() {
 	v, options := p.downloader, &p.downloader.driver.options
 	if !options.CanConnect(v.session.Index, p.uploader.session.Index) {
 		v.unreachable = append(v.unreachable[max(len(v.unreachable)-maxUnreachable+1, 0):], p.uploader.session.Index)
+		v.report.FailedPairCount++
 		v.loop.runAfter(pairing.ConnectTimeout, p.closeUnconnected)
 		return
 	}
 	v.loop.runAfter(options.ConnectDelay+options.ViewerRoundTrip, func(now time.Time) {
 		if !p.isClosed {
+			v.report.DirectPairCount++
 			p.markConnected(now)
 		}
 	})

@@ -26,6 +26,8 @@ const (
 	announceInterval = 15 * time.Second
 	// transportBits is the same for all viewers, so that any two can pair.
 	transportBits = 1
+	// localShare is the part of the peers' bytes that sim finds within one network.
+	localShare = 0.5
 	// maxUnreachable is the number of unreachable uploaders that a viewer remembers.
 	maxUnreachable = 16
 	// minEndsPerSecond keeps a pair's lifetime within the range of time.Duration.
@@ -83,6 +85,8 @@ type viewer struct {
 	nextReplaceAt time.Time
 	// uploads holds the pairs in which this viewer is the uploader.
 	uploads []*pair
+	// report holds the results of offers since the last announcement.
+	report client.Report
 	// unreachable holds the indexes of uploaders to which a pair failed to connect.
 	unreachable []int32
 	// dueChunks is the fraction of a peer chunk that earlier ticks left over.
@@ -172,7 +176,13 @@ func (v *viewer) announce(now time.Time) {
 		elapsed := now.Sub(v.announcedAt)
 		playedKiB := elapsed.Seconds() * workload.ChunksPerSecond * payword.ChunkSize / 1024
 		peerKiB := playedKiB * v.driver.Workload.Peering.PeerShare
-		v.client.Report(client.Report{PeerKiB: uint32(peerKiB), OriginKiB: uint32(playedKiB - peerKiB), PlayMillis: uint32(elapsed.Milliseconds())})
+		v.report.Add(&client.Report{
+			Platform: protocol.Platform(1 + v.session.Index%(protocol.PlatformCount-1)),
+			PeerKiB:  uint32(peerKiB), LocalKiB: uint32(peerKiB * localShare), OriginKiB: uint32(playedKiB - peerKiB),
+			PlayMillis: uint32(elapsed.Milliseconds()), PlayedKiB: uint32(playedKiB),
+		})
+		v.client.Report(v.report)
+		v.report = client.Report{}
 	}
 	v.announcedAt = now
 	_ = v.client.Announce(v.buildAnnouncement(now)) // It fails only for a title that client.New has already refused.

@@ -63,6 +63,7 @@ function installHooks(getChunkpay: () => Chunkpay, player: MediaPlayerClass): Pl
   observeCalls(player, "initialize", (_view, _source, _autoPlay, startTime) => (initialSeconds = startTime));
   observeCalls(player, "attachSource", (_source, startTime) => (initialSeconds = startTime));
   return {
+    platform: "dash.js",
     getMedia() {
       try {
         return player.getVideoElement();

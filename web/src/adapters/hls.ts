@@ -51,7 +51,7 @@ function installHooks(getChunkpay: () => Chunkpay, hls: Hls): Player {
   // Reading the names from the instance's class lets this package import only types from hls.js.
   const { Events } = hls.constructor as typeof Hls;
   hls.on(Events.DESTROYING, () => void getChunkpay().close());
-  return { getMedia: () => hls.media, prepareReload: () => prepareReload(hls) };
+  return { platform: "hls.js", getMedia: () => hls.media, prepareReload: () => prepareReload(hls) };
 }
 
 function createLoaderClass(firstChunkpay: Chunkpay, kind: PlayerRequest["kind"]): LoaderClass {

@@ -130,6 +130,7 @@ function installHooks(getChunkpay: () => Chunkpay, player: shaka.Player, library
     return destroy();
   };
   return {
+    platform: "shaka",
     getMedia: () => player.getMediaElement(),
     prepareReload: () => reloader.prepareReload(),
   };

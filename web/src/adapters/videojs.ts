@@ -33,6 +33,7 @@ function installHooks(getChunkpay: () => Chunkpay, player: ReturnType<typeof vid
   });
   player.on("dispose", () => void getChunkpay().close());
   return {
+    platform: "video.js",
     getMedia: () => player.el().querySelector("video"),
     prepareReload: () => prepareReload(player),
   };
