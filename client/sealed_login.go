@@ -29,8 +29,8 @@ type replyOpener interface {
 // its caller whether the gateway has accepted them there.
 type sealingConn struct {
 	UpgradeConn
-	// seal returns frame sealed to the gateway key.
-	seal func(frame []byte) ([]byte, replyOpener, error)
+	// env is used without its mutex, so only for what is constant.
+	env *environment
 	// Only the first WriteFrame sets hasWritten, opener and firstReply. It returns before the first ReadFrame.
 	hasWritten bool
 	opener     replyOpener
@@ -43,13 +43,11 @@ type sealingConn struct {
 
 // wrapConn returns conn as a sealingConn, if the client can seal its login there.
 func (n *connection) wrapConn(conn Conn) Conn {
-	config := &n.env.config
 	upgradeConn, canUpgrade := conn.(UpgradeConn)
-	if !canUpgrade || len(config.GatewayKey) == 0 || n.hasSealFailed {
+	if !canUpgrade || len(n.env.config.GatewayKey) == 0 || n.hasSealFailed {
 		return conn
 	}
-	seal := func(frame []byte) ([]byte, replyOpener, error) { return sealLogin(n.env.lifetime, config, frame) }
-	return &sealingConn{UpgradeConn: upgradeConn, seal: seal}
+	return &sealingConn{UpgradeConn: upgradeConn, env: n.env}
 }
 
 // findProofDeadline returns when the Proof of l forces a frame, or zero. No frame may be being written.
@@ -101,11 +99,12 @@ func (c *sealingConn) writeFirstFrame(frame []byte) error {
 	if divided == nil {
 		return c.UpgradeConn.WriteFrame(frame)
 	}
-	c.isUnconfirmed.Store(true)
-	sealedLogin, opener, err := c.seal(divided.Sealable)
+	sealedLogin, opener, err := sealLogin(c.env.lifetime, &c.env.config, divided.Sealable)
 	if err != nil {
-		return err
+		c.env.config.Logger.Warn("the login cannot be sealed", "error", err)
+		return c.UpgradeConn.WriteFrame(frame)
 	}
+	c.isUnconfirmed.Store(true)
 	selected, err := c.Upgrade(protocol.EncodeSealedLogin(sealedLogin))
 	if err != nil {
 		return err

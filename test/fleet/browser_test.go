@@ -42,15 +42,21 @@ window.readBalance = () => {
 </script>`
 )
 
+// newSiteMux serves the library and the title.
+func newSiteMux(originDirectory string) *http.ServeMux {
+	mux := http.NewServeMux()
+	mux.Handle("/title/", http.FileServer(http.Dir(originDirectory)))
+	mux.Handle("/dist/", http.StripPrefix("/dist/", http.FileServer(http.Dir(libraryDirectory))))
+	return mux
+}
+
 // serveSite returns the URL of a page that logs in with a new account each time that it is loaded.
 func (p *hostPair) serveSite(gatewayURLs []string) string {
 	originDirectory := p.t.TempDir()
 	publishtest.Publish(p.t, publishtest.WriteFiles(p.t, map[string]string{
 		"index.m3u8": "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXTINF:2,\n0.ts\n#EXT-X-ENDLIST\n", "0.ts": publishtest.GenerateBytes(1, 1000),
 	}), "title", originDirectory)
-	mux := http.NewServeMux()
-	mux.Handle("/title/", http.FileServer(http.Dir(originDirectory)))
-	mux.Handle("/dist/", http.StripPrefix("/dist/", http.FileServer(http.Dir(libraryDirectory))))
+	mux := newSiteMux(originDirectory)
 	mux.HandleFunc("/{$}", func(writer http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintf(writer, failoverPage, base64.StdEncoding.EncodeToString(publishtest.PublicKeys[0]), testutil.Must(json.Marshal(gatewayURLs)), p.issueLoginToken())
 	})
@@ -59,8 +65,8 @@ func (p *hostPair) serveSite(gatewayURLs []string) string {
 	return site.URL
 }
 
-// newBrowserRequester starts a browser of its own, since the tabs of one take turns at connecting to a host.
-func newBrowserRequester(t *testing.T, url string) requester {
+// startBrowser returns the tab of a new Chromium.
+func startBrowser(t *testing.T) context.Context {
 	allocator, stopAllocator := chromedp.NewExecAllocator(context.Background(), append(chromedp.DefaultExecAllocatorOptions[:],
 		chromedp.ExecPath(publishtest.RequireProgram(t, "chromium")), chromedp.Flag("disable-component-update", true),
 		// Without a route to the IPv6 internet, the name localhost would otherwise have only one address.
@@ -69,6 +75,12 @@ func newBrowserRequester(t *testing.T, url string) requester {
 	t.Cleanup(stopAllocator)
 	ctx, closeTab := chromedp.NewContext(allocator)
 	t.Cleanup(closeTab)
+	return ctx
+}
+
+// newBrowserRequester starts a browser of its own, since the tabs of one take turns at connecting to a host.
+func newBrowserRequester(t *testing.T, url string) requester {
+	ctx := startBrowser(t)
 	testutil.RequireNoError(t, chromedp.Do(ctx, chromedp.Navigate(url)))
 	evaluate := func(expression string) string {
 		return testutil.Must(chromedp.Run(ctx, chromedp.Evaluate[string]("String("+expression+")")))

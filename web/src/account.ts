@@ -88,6 +88,7 @@ export class Account {
     if (current) this.#host.emit("entitlement", current);
     const connection = this.#connection;
     if (!connection) return;
+    connection.handleSessionStart();
     this.#channel ??= new BroadcastChannel(`chunkpay purchases ${this.#options.swarm?.account ?? ""}`);
     this.#channel.onmessage = () => this.refreshEntitlement();
     this.refreshEntitlement();

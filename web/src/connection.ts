@@ -5,13 +5,16 @@ import { WalletDrainer } from "./drainer.js";
 import { watchClockStep } from "./entitlement.js";
 import { convertError } from "./errors.js";
 import { followPageLifecycle } from "./lifecycle.js";
-import { convertSwarmOptions, resolveGatewayUrls } from "./settings.js";
+import { LoginSealer } from "./login-seal.js";
+import { convertSwarmOptions, decodeGatewayKey, resolveGatewayUrls } from "./settings.js";
 import { Spender, type SpendObserver, type SpendSource } from "./spends.js";
 import { AccountStorage, applyStorageTimeout, createMemoryWallet, type Wallet } from "./storage.js";
 import { ChunkpayError, type ConnectOptions, type SwarmOptions } from "./types.js";
 
 /** How long a connection waits for the next title. */
 const IDLE_TIMEOUT_MS = 300_000;
+/** The longest that the first dial waits for the session of its title. */
+const SESSION_TIMEOUT_MS = 1000;
 
 /** The title that uses a connection. */
 export interface ConnectionUser extends SpendObserver {
@@ -58,6 +61,8 @@ export class Connection {
   #isWalletStored = true;
   #clock: { offsetMs: number; readStepMs: () => number } | undefined;
   #closing: Promise<void> | undefined;
+  /** Ends the wait of the first dial. */
+  #allowDial: (() => void) | undefined;
 
   /** Returns a connection that no title uses, and gives it to `user`. Without a user, it is kept for the next one. */
   static async acquire({ swarm, wasmUrl }: ConnectOptions, user?: ConnectionUser): Promise<Connection> {
@@ -67,7 +72,7 @@ export class Connection {
       const available = candidates.find((connection) => !connection.#user) ?? (user ? undefined : candidates[0]);
       const handover = candidates.map((connection) => connection.#user?.getHandover()).find(Boolean);
       if (available ?? !handover) {
-        const connection = available ?? new Connection(module, swarm);
+        const connection = available ?? new Connection(module, swarm, user !== undefined);
         if (!connection.#user) connection.#setUser(user, swarm);
         return connection;
       }
@@ -92,10 +97,11 @@ export class Connection {
   private constructor(
     private readonly module: Core,
     options: SwarmOptions,
+    hasUser: boolean,
   ) {
     this.#key = formatKey(options);
     this.#swarm = this.#convertOptions(options);
-    this.starting = this.#start(options.account);
+    this.starting = this.#start(options, hasUser);
     this.starting.catch(() => this.#close());
     connections.add(this);
   }
@@ -104,6 +110,11 @@ export class Connection {
   release(): void {
     if (connections.has(this)) this.#setUser(undefined);
     else void this.#close();
+  }
+
+  /** Follows the start of the user's session, which has then asked for its first uploaders if it needs any. */
+  handleSessionStart(): void {
+    this.#allowDial?.();
   }
 
   #convertOptions(options: SwarmOptions): CoreSwarm {
@@ -127,11 +138,16 @@ export class Connection {
     }
   }
 
-  async #start(account: string): Promise<StartedConnection> {
-    this.#wallet = await this.#loadWallet(account);
-    const swarm: CoreSwarm = {
+  async #start(options: SwarmOptions, hasUser: boolean): Promise<StartedConnection> {
+    const gatewayKey = decodeGatewayKey(options);
+    const loginSealer = gatewayKey && new LoginSealer(gatewayKey);
+    this.#wallet = await this.#loadWallet(options.account);
+    // A browser takes the upgrade request's header before it connects, so the Join must be known by then.
+    const dialAllowed = loginSealer && hasUser ? this.#waitForSession() : undefined;
+    const swarm: CoreSwarm & { loginSealer: LoginSealer | undefined } = {
       ...this.#swarm,
-      login: () => this.#fetchLoginToken(),
+      loginSealer,
+      login: async () => (await Promise.all([this.#fetchLoginToken(), dialAllowed]))[0],
       formatSocketUrl: (address) => this.#swarm.formatSocketUrl(address),
     };
     const core = await this.module.connect(swarm, this.#wallet, {
@@ -169,6 +185,13 @@ export class Connection {
       finishSpend: async (isReported) => isReported && !this.#closing && core.acknowledgeSpend(),
     };
     return { core, spender: new Spender(source, observer, null), drainer: this.#drainer };
+  }
+
+  #waitForSession(): Promise<void> {
+    return new Promise((resolve) => {
+      this.#allowDial = resolve;
+      setTimeout(resolve, SESSION_TIMEOUT_MS);
+    });
   }
 
   /** The next title opens another connection. Closing this one frees its wallet for a later login of its account. */

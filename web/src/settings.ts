@@ -1,4 +1,5 @@
 import type { CoreError, CoreSwarm } from "./core.js";
+import type { Bytes } from "./crypto.js";
 import { convertError } from "./errors.js";
 import { enableHiddenTimers } from "./timers.js";
 import type { Settings, SwarmOptions } from "./types.js";
@@ -74,8 +75,19 @@ function listValues<Value>(values: Value | Value[]): Value[] {
 export function decodePublisherKeys(keys: string | string[]): Uint8Array<ArrayBuffer>[] {
   return listValues(keys).map((key) => {
     if (!/^[A-Za-z0-9+/]{43}=$/.test(key)) throw new TypeError(`publisherKey ${key} is not 32 bytes in base64`);
-    return Uint8Array.from(atob(key), (character) => character.charCodeAt(0));
+    return decodeBase64(key);
   });
+}
+
+/** Returns undefined without a key, and on a page without HTTPS, which has no WebCrypto. */
+export function decodeGatewayKey({ gatewayKey }: SwarmOptions): Bytes | undefined {
+  const key = gatewayKey?.trim();
+  if (key && !/^B[A-Za-z0-9+/]{86}=$/.test(key)) throw new TypeError(`gatewayKey ${key} is not 65 bytes in base64`);
+  return key && isSecureContext ? decodeBase64(key) : undefined;
+}
+
+function decodeBase64(text: string): Bytes {
+  return Uint8Array.from(atob(text), (character) => character.charCodeAt(0));
 }
 
 export function resolveGatewayUrls({ gatewayUrl }: SwarmOptions): URL[] {
@@ -84,6 +96,8 @@ export function resolveGatewayUrls({ gatewayUrl }: SwarmOptions): URL[] {
 
 export function convertSwarmOptions(options: SwarmOptions, reportError: (error: CoreError) => void): CoreSwarm {
   const urls = resolveGatewayUrls(options);
+  // An invalid key is reported here, although only a connection uses it.
+  decodeGatewayKey(options);
   // Any other URL serves only the directory.
   const canDial = (url: URL) => options.formatSocketUrl ?? (url.protocol === "https:" && url.pathname === "/");
   if (urls.length === 0 || (urls.length > 1 && !urls.every(canDial))) {

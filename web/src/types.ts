@@ -52,6 +52,8 @@ export interface SwarmOptions {
    * the page dials one at random, and another if that does not serve.
    */
   gatewayUrl: string | URL | (string | URL)[];
+  /** The key that `chunkpay gateway-key` prints. With it, a new connection gets its first chains a round trip sooner. */
+  gatewayKey?: string;
   /** A stable name of the account, which selects its wallets in this browser. It is not sent anywhere. */
   account: string;
   /** Returns a login token. It is called again when the token expires, or does not allow the next title. */

@@ -88,6 +88,7 @@ func buildClientConfig(swarm, wallet js.Value) client.Config {
 		}
 		return err
 	}
+	sealer := swarm.Get("loginSealer")
 	config := client.Config{
 		Directory: func(ctx context.Context) (*client.Directory, error) {
 			data, err := awaitWithSignal(ctx, swarm, "fetchDirectory")
@@ -104,7 +105,7 @@ func buildClientConfig(swarm, wallet js.Value) client.Config {
 			}
 			return token.String(), nil
 		},
-		Dialer: client.BrowserDialer{FormatURL: func(address string) string {
+		Dialer: client.BrowserDialer{LoginSealer: sealer, FormatURL: func(address string) string {
 			return swarm.Call("formatSocketUrl", address).String()
 		}},
 		Wallet:  walletStore{wallet},
@@ -112,6 +113,9 @@ func buildClientConfig(swarm, wallet js.Value) client.Config {
 		// The page may end between the ledger's reply and its own report.
 		KeepSpendResult: true,
 		Handlers:        client.Handlers{Refused: func(refusal *client.Error) { swarm.Call("reportError", convertError(refusal)) }},
+	}
+	if sealer.Truthy() {
+		config.GatewayKey = jsbridge.CopyByteArray(sealer.Get("gatewayKey"))
 	}
 	if addresses := convertArray(swarm.Get("gatewayAddresses"), js.Value.String); len(addresses) == 1 {
 		config.Address = addresses[0]
