@@ -54,6 +54,8 @@ type redeemer struct {
 	lost, unknown droppedEarnings
 	// storedNotBefore pauses the claims from wallets after one was refused as rate_limited.
 	storedNotBefore time.Time
+	// shortNotBefore is the earliest time of a protocol.ShortRedeem.
+	shortNotBefore time.Time
 }
 
 // droppedEarnings sums the tokens that were given up with one outcome.

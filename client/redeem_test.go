@@ -28,7 +28,7 @@ func TestRedemptionsShareOtherFrames(t *testing.T) {
 			testutil.RequireNoError(t, uploader.SendSignal(peer, SignalAnswer, nil))
 			completeExchange()
 		}
-		f.requireFrames("uploader", []protocol.Type{protocol.TypeSignal}, []protocol.Type{protocol.TypeSignal, protocol.TypePackedRedeem})
+		f.requireFrames("uploader", []protocol.Type{protocol.TypeSignal}, []protocol.Type{protocol.TypeSignal, protocol.TypeShortRedeem})
 		testutil.RequireEqual(t, "credited tokens", f.countCreditedTokens("uploader"), 5)
 		testutil.RequireEqual(t, "second chain is closed", f.Chains[1].Closed, true)
 	})

@@ -8,8 +8,12 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// storedClaimPause is the longest pause of the claims from wallets after one was refused as rate_limited.
-const storedClaimPause = 4 * time.Second
+const (
+	// storedClaimPause is the longest pause of the claims from wallets after one was refused as rate_limited.
+	storedClaimPause = 4 * time.Second
+	// shortRedeemPause limits the frames that a service which refuses every protocol.ShortRedeem adds.
+	shortRedeemPause = 10 * time.Minute
+)
 
 // submission is a claim as it was when its request was built.
 type submission struct {
@@ -47,16 +51,36 @@ func (r *redeemer) startRedemptions(now, horizon time.Time) {
 	}
 }
 
-// submitClaims queues one request for claims, which all have the same payee.
+// submitClaims queues one request for claims. Unless there is only one, this account is their payee.
 func (r *redeemer) submitClaims(claims []*claim, now time.Time) {
-	redeem := &protocol.PackedRedeem{Shard: claims[0].redemption.Terms.Chain.PayeeShard, Redemptions: make([]payword.Redemption, len(claims))}
+	redemptions := make([]payword.Redemption, len(claims))
 	submissions := make([]submission, len(claims))
 	for index, claim := range claims {
-		redeem.Redemptions[index] = claim.redemption
-		submissions[index] = submission{claim, &redeem.Redemptions[index], findEarliest(r.findClaimDeadline(claim), now), claim.newestTokenAt}
+		redemptions[index] = claim.redemption
+		submissions[index] = submission{claim, &redemptions[index], findEarliest(r.findClaimDeadline(claim), now), claim.newestTokenAt}
+		claim.inFlightSince, claim.unsentSince, claim.retryAt = claim.unsentSince, time.Time{}, time.Time{}
+	}
+	r.startRedeem(submissions, redemptions, now)
+}
+
+// avoidShortRedeem makes the requests of the next shortRedeemPause carry their tags.
+func (r *redeemer) avoidShortRedeem(now time.Time) { r.shortNotBefore = now.Add(shortRedeemPause) }
+
+// startRedeem queues the request for submissions, which point into redemptions.
+func (r *redeemer) startRedeem(submissions []submission, redemptions []payword.Redemption, now time.Time) {
+	var redeem Message = &protocol.PackedRedeem{Shard: redemptions[0].Terms.Chain.PayeeShard, Redemptions: redemptions}
+	isShort := len(redemptions) > 1 && !now.Before(r.shortNotBefore)
+	if isShort {
+		redeem = protocol.NewShortRedeem(redemptions)
 	}
 	reply := new(protocol.Redeemed)
 	pending := r.env.requests.startRequest(now, redeem, reply, func(timing Timing, refusal *Error) {
+		if refusal != nil && isShort {
+			// One redemption is invalid, or a node has release 0.5.0. So the refusal says nothing about any token.
+			r.avoidShortRedeem(timing.DoneAt)
+			r.startRedeem(submissions, redemptions, timing.DoneAt)
+			return
+		}
 		if refusal == nil && len(reply.Results) != len(submissions) {
 			refusal = protocol.Errorf(CodeUnknown, "the reply has %d results for %d redemptions", len(reply.Results), len(submissions))
 		}
@@ -71,8 +95,8 @@ func (r *redeemer) submitClaims(claims []*claim, now time.Time) {
 			r.env.recordBalance(BalanceEvent{Timing: timing, Balance: reply.Balance})
 		}
 	})
-	for _, claim := range claims {
-		claim.request, claim.inFlightSince, claim.unsentSince, claim.retryAt = pending, claim.unsentSince, time.Time{}, time.Time{}
+	for _, sent := range submissions {
+		sent.claim.request = pending
 	}
 }
 

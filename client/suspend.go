@@ -19,6 +19,8 @@ func (c *Client) Suspend() {
 	c.closePairs(now, true)
 	c.opener.releaseUnansweredOpen(now)
 	c.redeemer.cancelRequests()
+	// No repeat could follow a refusal, so one invalid redemption must not keep the others from the ledger.
+	c.redeemer.avoidShortRedeem(now)
 	c.connection.sendDueFrames(now)
 	c.wallet.saveSoon(now)
 	c.schedule(now)

@@ -60,6 +60,8 @@ func HashTokens(jobs []HashJob) {
 // Check is the verification of one redemption by a broker.
 type Check struct {
 	Redemption *Redemption
+	// IsShort marks a redemption that lacks the tag of its anchor, and the anchor's token if ImpliesAnchorToken holds.
+	IsShort bool
 	// TagValid reports whether the anchor was issued for the terms.
 	TagValid bool
 	// TokenValid reports whether TagValid holds and VerifyToken would succeed.
@@ -132,11 +134,25 @@ func (a *BatchAuthenticator) TagCommitments(commitments []Commitment) {
 // checksPerPass keeps the hash inputs of CheckRedemptions within the cache.
 const checksPerPass = 256
 
-// CheckRedemptions sets the results of checks. It hashes no token of a
+// CheckRedemptions sets the results of checks, none of which may be short. It hashes no token of a
 // redemption whose tag is invalid.
 func (a *BatchAuthenticator) CheckRedemptions(checks []Check) {
+	a.CheckTags(checks)
+	a.CheckTokens(checks)
+}
+
+// CheckTags is the first half of CheckRedemptions, and sets TagValid. For a short check, it instead completes
+// the anchor with the valid tag, which must stay secret. The caller sets TagValid if [VerifyTagDigest] holds.
+func (a *BatchAuthenticator) CheckTags(checks []Check) {
 	for chunk := range slices.Chunk(checks, checksPerPass) {
+		a.computeAnchorTokens(chunk)
 		a.checkTags(chunk)
+	}
+}
+
+// CheckTokens is the second half of CheckRedemptions, and sets the results of the checks with TagValid.
+func (a *BatchAuthenticator) CheckTokens(checks []Check) {
+	for chunk := range slices.Chunk(checks, checksPerPass) {
 		a.checkTokens(chunk)
 		a.issueReceipts(chunk)
 	}
@@ -150,17 +166,28 @@ func (a *BatchAuthenticator) checkTags(checks []Check) {
 	}
 	macs := a.inputs.SumMAC(a.key)
 	for index := range checks {
-		r := checks[index].Redemption
-		checks[index] = Check{Redemption: r, TagValid: subtle.ConstantTimeCompare(macs[index][:len(Tag{})], r.Anchor.Tag[:]) == 1}
+		check, tag := &checks[index], Tag(macs[index][:])
+		*check = Check{Redemption: check.Redemption, IsShort: check.IsShort}
+		if anchor := &check.Redemption.Anchor; check.IsShort {
+			anchor.Tag = tag
+		} else {
+			check.TagValid = subtle.ConstantTimeCompare(tag[:], anchor.Tag[:]) == 1
+		}
 	}
 }
 
 func (a *BatchAuthenticator) checkTokens(checks []Check) {
 	a.jobs, a.selected = a.jobs[:0], a.selected[:0]
 	for index := range checks {
-		if r := checks[index].Redemption; checks[index].TagValid && max(r.Index, r.Anchor.Index) <= r.Terms.Length {
+		check, r := &checks[index], checks[index].Redemption
+		switch {
+		case !check.TagValid || max(r.Index, r.Anchor.Index) > r.Terms.Length:
+		case check.hasImpliedAnchorToken():
+			// The tag covers the result of these hashes already.
+			check.TokenValid = true
+		default:
 			job, _ := r.planHashing()
-			a.jobs, a.selected = append(a.jobs, job), append(a.selected, &checks[index])
+			a.jobs, a.selected = append(a.jobs, job), append(a.selected, check)
 		}
 	}
 	HashTokens(a.jobs)

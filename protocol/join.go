@@ -69,10 +69,15 @@ func (*Joined) Type() Type { return TypeJoined }
 
 // Transcode implements Message.
 func (m *Joined) Transcode(c *codec.Codec) {
+	m.transcodeAssignment(c)
+	m.Opened.Transcode(c)
+}
+
+// transcodeAssignment codes the fields before Opened.
+func (m *Joined) transcodeAssignment(c *codec.Codec) {
 	m.Peers.Transcode(c)
 	c.Bool(&m.Recovered)
 	TranscodePeerIDs(c, &m.Payees, MaxChainsPerJoin)
-	m.Opened.Transcode(c)
 }
 
 // TranscodePeerIDs implements the binary encoding of a list of at most maxCount peer IDs.

@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/payword"
@@ -32,7 +31,7 @@ func (*PackedRedeem) Type() Type { return TypePackedRedeem }
 // whether the request closes a chain.
 func (m *PackedRedeem) Transcode(c *codec.Codec) {
 	c.Uint16(&m.Shard)
-	hasFinal := slices.ContainsFunc(m.Redemptions, func(r payword.Redemption) bool { return r.Final })
+	hasFinal := hasFinalRedemption(m.Redemptions)
 	c.Bool(&hasFinal)
 	var common commonTerms
 	for index := range codec.List(c, "redemptions", &m.Redemptions, MaxRedemptionsPerRedeem) {
@@ -47,6 +46,20 @@ type commonTerms struct {
 	payee                         payword.Handle
 }
 
+func readCommonTerms(t *payword.Terms) commonTerms {
+	return commonTerms{t.Chain.Generation, t.Chain.PayeeShard, t.KeyID, t.Price, t.Fee, t.Payee}
+}
+
+func (m *commonTerms) writeTo(t *payword.Terms) {
+	t.Chain.Generation, t.Chain.PayeeShard, t.KeyID = m.generation, m.payeeShard, m.keyID
+	t.Price, t.Fee, t.Payee = m.price, m.fee, m.payee
+}
+
+// transcodeNumbers codes every field but the payee.
+func (m *commonTerms) transcodeNumbers(c *codec.Codec) {
+	c.Fields(14).Uint16(&m.generation).Uint16(&m.payeeShard).Uint16(&m.keyID).Uint32(&m.price).Uint32(&m.fee).End()
+}
+
 // transcodePackedRedemption updates common, which holds the terms of the previous redemption.
 func transcodePackedRedemption(c *codec.Codec, r *payword.Redemption, common *commonTerms) {
 	t := &r.Terms
@@ -55,7 +68,7 @@ func transcodePackedRedemption(c *codec.Codec, r *payword.Redemption, common *co
 		if r.Final {
 			flags |= packedFinal
 		}
-		if own := (commonTerms{t.Chain.Generation, t.Chain.PayeeShard, t.KeyID, t.Price, t.Fee, t.Payee}); own != *common {
+		if own := readCommonTerms(t); own != *common {
 			flags, *common = flags|packedCommonTerms, own
 		}
 		if r.Index != r.Anchor.Index || r.Token != r.Anchor.Token {
@@ -69,12 +82,11 @@ func transcodePackedRedemption(c *codec.Codec, r *payword.Redemption, common *co
 	}
 	r.Anchor.Transcode(c)
 	if flags&packedCommonTerms != 0 {
-		c.Fields(14).Uint16(&common.generation).Uint16(&common.payeeShard).Uint16(&common.keyID).Uint32(&common.price).Uint32(&common.fee).End()
+		common.transcodeNumbers(c)
 		common.payee.Transcode(c)
 	}
 	if c.Decoding() {
-		t.Chain.Generation, t.Chain.PayeeShard, t.KeyID = common.generation, common.payeeShard, common.keyID
-		t.Price, t.Fee, t.Payee = common.price, common.fee, common.payee
+		common.writeTo(t)
 		r.Index, r.Token, r.Final = r.Anchor.Index, r.Anchor.Token, flags&packedFinal != 0
 	}
 	if flags&packedToken != 0 {

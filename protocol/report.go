@@ -105,8 +105,8 @@ func (*PackedReport) Type() Type { return TypePackedReport }
 // Transcode implements Message.
 func (m *PackedReport) Transcode(c *codec.Codec) {
 	c.Uint8((*uint8)(&m.Platform))
-	c.Uvarint32(&m.StartupMillis)
+	codec.Uvarint(c, &m.StartupMillis)
 	for _, value := range (*Report)(m).ListSums() {
-		c.Uvarint32(value)
+		codec.Uvarint(c, value)
 	}
 }

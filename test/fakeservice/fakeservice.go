@@ -311,16 +311,41 @@ func (c *Conn) applyMessage(message protocol.RawMessage) protocol.Message {
 	case protocol.TypeRetireHandles:
 		return new(protocol.HandlesRetired)
 	case protocol.TypePackedRedeem:
-		reply := new(protocol.Redeemed)
-		for _, redemption := range DecodeMessage[protocol.PackedRedeem](message).Redemptions {
-			reply.HasBalance = redemption.Terms.Payee.Account == c.Account
-			reply.Results = append(reply.Results, s.applyRedemption(&redemption, reply.HasBalance))
-		}
-		reply.Balance = *balance
-		return reply
+		return c.applyRedemptions(DecodeMessage[protocol.PackedRedeem](message).Redemptions)
+	case protocol.TypeShortRedeem:
+		return c.applyRedemptions(c.completeShortRedeem(message))
 	default:
 	}
 	return nil
+}
+
+func (c *Conn) applyRedemptions(redemptions []payword.Redemption) *protocol.Redeemed {
+	reply := new(protocol.Redeemed)
+	for _, redemption := range redemptions {
+		reply.HasBalance = redemption.Terms.Payee.Account == c.Account
+		reply.Results = append(reply.Results, c.service.applyRedemption(&redemption, reply.HasBalance))
+	}
+	reply.Balance = *c.service.FindBalance(c.Account)
+	return reply
+}
+
+// completeShortRedeem returns the redemptions of a protocol.ShortRedeem with their whole anchors.
+func (c *Conn) completeShortRedeem(message protocol.RawMessage) []payword.Redemption {
+	request := protocol.ShortRedeem{Payee: c.Account}
+	if err := message.Decode(&request); err != nil {
+		panic(err)
+	}
+	for index := range request.Redemptions {
+		r := &request.Redemptions[index]
+		if r.ImpliesAnchorToken() {
+			r.Anchor.Token = payword.HashToken(r.Terms.Salt, r.Token, r.Index, r.Anchor.Index)
+		}
+		r.Anchor = c.service.authenticator.IssueAnchor(&r.Terms, r.Anchor.Index, r.Anchor.Token)
+	}
+	if !payword.VerifyTagDigest(request.Redemptions, request.TagDigest) {
+		panic("the client submitted an invalid digest of tags")
+	}
+	return request.Redemptions
 }
 
 func (c *Conn) issueTicket(request *protocol.IssueTitleTicket) *protocol.TitleTicketIssued {

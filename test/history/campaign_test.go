@@ -108,7 +108,7 @@ func requireValidRun(t *testing.T, running *cluster.Cluster, options Options) {
 		t.Errorf("violation of %v", violation)
 	}
 	// A history without these would pass whatever the cluster did.
-	for _, outcome := range []string{"read ok", "deposit ok", "open ok", "redeem ok", "packed-redeem ok", "redeem unknown", "quote ok", "statement ok"} {
+	for _, outcome := range []string{"read ok", "deposit ok", "open ok", "redeem ok", "packed-redeem ok", "short-redeem ok", "redeem unknown", "quote ok", "statement ok"} {
 		if counts[outcome] == 0 {
 			t.Errorf("the history has no outcome %q", outcome)
 		}

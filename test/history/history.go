@@ -106,6 +106,8 @@ type Operation struct {
 	IsReleased bool `json:",omitempty"`
 	// IsPacked sends a redemption as a protocol.PackedRedeem, if the endpoint is a WebSocket.
 	IsPacked bool `json:",omitempty"`
+	// IsShort sends it as a protocol.ShortRedeem first. Its sender is then its payee.
+	IsShort bool `json:",omitempty"`
 	// Permission, if set, is the retirement that lets the payer send this final redemption.
 	Permission *protocol.RetireHandles `json:",omitempty"`
 

@@ -130,6 +130,15 @@ var plantedBugs = []struct {
 		Original:    "(*protocol.PackedRedeem)(&redeem).Transcode(c)",
 		Replacement: "(*protocol.PackedRedeem)(&redeem).Transcode(c); for index := range redeem.Redemptions { redeem.Redemptions[index].Final = false }",
 	}, []string{"kill"}},
+	{planted.Bug{
+		Name: "digest of a short redemption is not checked", File: "broker/pipeline/verify.go",
+		Original: "if !payword.VerifyTagDigest(", Replacement: "if false && !payword.VerifyTagDigest(",
+	}, []string{"kill"}},
+	{planted.Bug{
+		Name: "short redemption loses its final flag", File: "broker/pipeline/request_redeem.go",
+		Original:    "short.Transcode(c)",
+		Replacement: "short.Transcode(c); for index := range short.Redemptions { short.Redemptions[index].Final = false }",
+	}, []string{"kill"}},
 }
 
 // removedGuards holds, by the name of a planted bug, the removal of a second guard that would hide it.

@@ -28,6 +28,8 @@ func (o *Operation) describeKind(attempt *Attempt) Kind {
 		return "cancellation"
 	case strings.HasSuffix(attempt.Endpoint, joinSuffix):
 		return "join"
+	case o.IsShort && strings.HasSuffix(attempt.Endpoint, socketSuffix):
+		return "short-redeem"
 	case o.IsPacked && strings.HasSuffix(attempt.Endpoint, socketSuffix):
 		return "packed-redeem"
 	case o.IsReleased:

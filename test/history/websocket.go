@@ -49,20 +49,36 @@ func (e *socketEndpoint) send(ctx context.Context, sender *login, o *Operation, 
 	if o.IsPacked {
 		exchange.request = (*protocol.PackedRedeem)(o.Redeem)
 	}
+	var err error
+	if o.IsShort {
+		err = e.call(ctx, s, protocol.NewShortRedeem(o.Redeem.Redemptions), exchange.reply)
+	}
+	// As in the client, the repeat with tags follows any final refusal of the short form.
+	if refusal, isRefusal := errors.AsType[*protocol.Error](err); !o.IsShort || isRefusal && !refusal.Reason.Retryable() {
+		err = e.call(ctx, s, exchange.request, exchange.reply)
+	}
+	if err != nil {
+		return err
+	}
+	return exchange.storeReply(o, attempt)
+}
+
+// call sends request over s, and decodes its reply.
+func (e *socketEndpoint) call(ctx context.Context, s *socket, request, reply protocol.Message) error {
 	requestID, replies := s.lastRequestID.Add(1), make(chan protocol.RawMessage, 1)
 	s.pending.Store(requestID, replies)
 	defer s.pending.Delete(requestID)
 	for ready := s.ready; ; ready = nil {
 		select {
 		case <-ready:
-			if err := s.write(e.lifetime, requestID, exchange.request); err != nil {
+			if err := s.write(e.lifetime, requestID, request); err != nil {
 				return err
 			}
-		case reply := <-replies:
-			if refusal := reply.Decode(exchange.reply); refusal != nil {
+		case message := <-replies:
+			if refusal := message.Decode(reply); refusal != nil {
 				return refusal
 			}
-			return exchange.storeReply(o, attempt)
+			return nil
 		case <-s.closed:
 			return s.err
 		case <-ctx.Done():

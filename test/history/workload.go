@@ -256,7 +256,10 @@ func (d *device) redeemOldChain(ctx context.Context) {
 func (d *device) addRedemption(payee, sender int, invalid string, redemptions ...payword.Redemption) *Operation {
 	redeem := &protocol.Redeem{Shard: redemptions[0].Terms.Chain.PayeeShard, Redemptions: redemptions}
 	isPacked := drawPercent(d.random, 70)
-	return d.addOperation(&Operation{Kind: KindRedeem, Account: payee, Sender: sender, Invalid: invalid, Redeem: redeem, IsPacked: isPacked})
+	isShort := isPacked && sender == payee && redemptions[0].Token[1]%3 > 0
+	return d.addOperation(&Operation{
+		Kind: KindRedeem, Account: payee, Sender: sender, Invalid: invalid, Redeem: redeem, IsPacked: isPacked, IsShort: isShort,
+	})
 }
 
 func (r *recorder) readBalance(ctx context.Context, account int, target endpoint, timeout time.Duration) *Attempt {

@@ -29,6 +29,7 @@ func (f *fuzzer) buildRedeem() *protocol.Redeem {
 func (f *fuzzer) listLedgerRequests() []protocol.Message {
 	return []protocol.Message{
 		new(f.buildOpen(protocol.MaxChainsPerOpen)), f.buildRedeem(), (*protocol.PackedRedeem)(f.buildRedeem()),
+		protocol.NewShortRedeem(f.buildRedeem().Redemptions),
 		&wire.OpenAssigned{Open: f.buildOpen(protocol.MaxChainsPerJoin), Assignment: wire.Assignment{Payees: make([]protocol.PeerID, protocol.MaxChainsPerJoin)}},
 		&protocol.RetireHandles{Nonces: make([]payword.Nonce, protocol.MaxRetiredNonces), Kept: make([]payword.ChainID, protocol.MaxKeptChains)},
 	}

@@ -3,7 +3,6 @@ package codec
 import (
 	"encoding/binary"
 	"fmt"
-	"math"
 )
 
 // Varint codes a signed integer in 1 to 10 bytes.
@@ -18,16 +17,19 @@ func (c *Codec) Varint(value *int64) {
 	}
 }
 
-// Uvarint32 transcodes value in 1 to 5 bytes, with 7 bits in each and the lowest first.
-func (c *Codec) Uvarint32(value *uint32) {
-	if !c.Decoding() {
+// Uvarint codes an unsigned integer in 1 to 10 bytes. A decoder refuses a number that value cannot hold.
+func Uvarint[Integer ~uint16 | ~uint32 | ~uint64](c *Codec, value *Integer) {
+	if !c.decoding {
 		c.buffer = binary.AppendUvarint(c.buffer, uint64(*value))
-	} else if decoded, size := binary.Uvarint(c.Buffer()); size == 0 {
+		return
+	}
+	switch decoded, size := binary.Uvarint(c.Buffer()); {
+	case size == 0:
 		c.Fail(ErrTruncated)
-	} else if size < 0 || decoded > math.MaxUint32 {
-		c.Fail(fmt.Errorf("%w: a varint exceeds 32 bits", ErrInvalid))
-	} else {
-		*value = uint32(decoded)
+	case size < 0 || uint64(Integer(decoded)) != decoded:
+		c.Fail(fmt.Errorf("%w: a varint exceeds the range of its field", ErrInvalid))
+	default:
+		*value = Integer(decoded)
 		c.offset += size
 	}
 }

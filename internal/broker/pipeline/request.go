@@ -29,6 +29,8 @@ type request struct {
 	fromPayee bool
 	// isOverBudget is true for a protocol.Redeem whose sender has used up its unpaid writes.
 	isOverBudget bool
+	// tagDigest is that of a protocol.ShortRedeem.
+	tagDigest payword.Tag
 	// useCash, session and sequence are those of a protocol.Open.
 	useCash  bool
 	session  payword.SessionID
@@ -82,6 +84,7 @@ var requestHandlers = [256]*requestHandler{
 	},
 	protocol.TypeRedeem:       redeemHandler,
 	protocol.TypePackedRedeem: redeemHandler,
+	protocol.TypeShortRedeem:  redeemHandler,
 	protocol.TypeGetBalance: {
 		name: "balance", replyType: protocol.TypeBalance, decode: decodeAccountRead, encodeReply: encodeBalance,
 	},

@@ -25,9 +25,14 @@ var redeemHandler = &requestHandler{
 func decodeRedeem(p *proposal, r *request, c *codec.Codec) (demand, *protocol.Error) {
 	p.redemptions = slices.Grow(p.redemptions, protocol.MaxRedemptionsPerRedeem)
 	redeem := protocol.Redeem{Redemptions: p.redemptions[len(p.redemptions):]}
-	if r.messageType == protocol.TypePackedRedeem {
+	switch r.messageType {
+	case protocol.TypeShortRedeem:
+		short := protocol.ShortRedeem{Payee: r.account, Redemptions: redeem.Redemptions}
+		short.Transcode(c)
+		redeem.Redemptions, r.tagDigest = short.Redemptions, short.TagDigest
+	case protocol.TypePackedRedeem:
 		(*protocol.PackedRedeem)(&redeem).Transcode(c)
-	} else {
+	default:
 		redeem.Transcode(c)
 	}
 	var payee *payword.AccountID

@@ -42,9 +42,9 @@ type keyWork struct {
 }
 
 type checkOrigin struct {
-	shard  *leaderState
-	sender *payword.AccountID
-	result *protocol.RedeemResult
+	shard   *leaderState
+	request *request
+	result  *protocol.RedeemResult
 }
 
 func newWorker(p *Pipeline) *worker { return &worker{pipeline: p} }
@@ -82,15 +82,28 @@ func (w *worker) verifyRedemptions(proposals []*proposal, limits *accountLimits,
 		for index := range p.requests {
 			if r := &p.requests[index]; r.definition == redeemDefinition && r.failure == nil {
 				for item := r.first; item < r.first+r.count; item++ {
-					w.collectCheck(p.shard, &r.account, &p.redemptions[item], &p.redeemResults[item])
+					w.collectCheck(p.shard, r, &p.redemptions[item], &p.redeemResults[item])
 				}
 			}
 		}
 	}
 	for _, work := range w.keyWork {
-		work.authenticator.CheckRedemptions(work.checks)
+		work.authenticator.CheckTags(work.checks)
+	}
+	for _, p := range proposals {
+		p.verifyTagDigests(limits, now)
+	}
+	for _, work := range w.keyWork {
+		for index, origin := range work.origins {
+			if check := &work.checks[index]; check.IsShort {
+				check.TagValid = origin.request.failure == nil
+			}
+		}
+		work.authenticator.CheckTokens(work.checks)
 		for index, origin := range work.origins {
 			switch check := &work.checks[index]; {
+			case origin.request.failure != nil:
+				continue
 			case !check.TagValid && origin.shard.Ledger.IsChainOfOtherRestore(check.Redemption.Terms.Chain):
 				origin.result.Code = protocol.CodeChainLost
 			case !check.TagValid:
@@ -105,16 +118,31 @@ func (w *worker) verifyRedemptions(proposals []*proposal, limits *accountLimits,
 				origin.result.ReceiptTag = check.ReceiptTag
 				continue
 			}
-			limits.recordFailure(origin.sender, now)
+			limits.recordFailure(&origin.request.account, now)
 		}
 		work.checks, work.origins = work.checks[:0], work.origins[:0]
 	}
 }
 
-// collectCheck refuses a redemption that sender may not submit, and otherwise
+// verifyTagDigests refuses each protocol.ShortRedeem whose sender does not know all the tags that CheckTags has computed.
+func (p *proposal) verifyTagDigests(limits *accountLimits, now time.Time) {
+	for index := range p.requests {
+		r := &p.requests[index]
+		if r.messageType != protocol.TypeShortRedeem || r.failure != nil {
+			continue
+		}
+		if !payword.VerifyTagDigest(p.redemptions[r.first:r.first+r.count], r.tagDigest) {
+			r.failure = protocol.Errorf(protocol.CodeInvalidArgument,
+				"tag_digest does not match the %d redemptions; repeat them with their tags", r.count)
+			limits.recordFailure(&r.account, now)
+		}
+	}
+}
+
+// collectCheck refuses a redemption that the sender of r may not submit, and otherwise
 // queues its verification.
-func (w *worker) collectCheck(s *leaderState, sender *payword.AccountID, redemption *payword.Redemption, result *protocol.RedeemResult) {
-	terms := &redemption.Terms
+func (w *worker) collectCheck(s *leaderState, r *request, redemption *payword.Redemption, result *protocol.RedeemResult) {
+	sender, terms := &r.account, &redemption.Terms
 	if *sender != terms.Payee.Account && (*sender != terms.Payer || redemption.Final && !s.retirements.permitsPayerFinal(terms)) {
 		result.Code = protocol.CodeForbidden
 		return
@@ -124,6 +152,6 @@ func (w *worker) collectCheck(s *leaderState, sender *payword.AccountID, redempt
 		result.Code = protocol.CodeUnknownKey
 		return
 	}
-	work.checks = append(work.checks, payword.Check{Redemption: redemption})
-	work.origins = append(work.origins, checkOrigin{s, sender, result})
+	work.checks = append(work.checks, payword.Check{Redemption: redemption, IsShort: r.messageType == protocol.TypeShortRedeem})
+	work.origins = append(work.origins, checkOrigin{s, r, result})
 }

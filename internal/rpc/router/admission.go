@@ -183,7 +183,7 @@ func (l *link) updateBacklogLocked(now time.Time) {
 
 // isShedLocked reports whether message is an interim redemption, whose tokens stay in a wallet, for an overloaded broker.
 func (r *Router) isShedLocked(shard uint16, message protocol.RawMessage) bool {
-	if len(r.shards[shard].held) == 0 || message.Type() != protocol.TypeRedeem && message.Type() != protocol.TypePackedRedeem {
+	if len(r.shards[shard].held) == 0 || !wire.IsRedemption(message.Type()) {
 		return false
 	}
 	leader := r.findLeaderLocked(shard)

@@ -162,6 +162,7 @@ func TestABacklogRefusesInterimRedemptionsFirst(t *testing.T) {
 		expectCongestion(maxBacklogAge+5*sweepInterval/2, true)
 		expectAdmission(interimRedeem, false)
 		expectAdmission((*protocol.PackedRedeem)(interimRedeem), false)
+		expectAdmission(protocol.NewShortRedeem(interimRedeem.Redemptions), false)
 		expectAdmission(finalRedeem, true)
 		expectAdmission((*protocol.PackedRedeem)(finalRedeem), true)
 		counts := map[protocol.Code]int{}

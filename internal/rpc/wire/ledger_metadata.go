@@ -53,7 +53,7 @@ func IsInRollout(account payword.AccountID, percent uint8) bool {
 func RouteRequest(message protocol.RawMessage, account payword.AccountID, shardCount uint16) (uint16, *protocol.Error) {
 	switch message.Type() {
 	case protocol.TypeStartSession, protocol.TypeOpen, protocol.TypeGetBalance, protocol.TypeSpend, protocol.TypeGetEntitlement, protocol.TypePurchase,
-		protocol.TypeRetireHandles:
+		protocol.TypeRetireHandles, protocol.TypeShortRedeem:
 		return account.Shard(shardCount), nil
 	case protocol.TypeRedeem, protocol.TypePackedRedeem:
 		if len(message.Body()) < 2 {

@@ -22,10 +22,17 @@ func countRedemptions(message protocol.RawMessage) int {
 	return size / redemptionSize
 }
 
+// IsRedemption reports whether messageType is one of the encodings of a protocol.Redeem.
+func IsRedemption(messageType protocol.Type) bool {
+	return messageType == protocol.TypeRedeem || messageType == protocol.TypePackedRedeem || messageType == protocol.TypeShortRedeem
+}
+
 // HasFinalRedemption reports whether message is a redemption request that closes a chain.
 func HasFinalRedemption(message protocol.RawMessage) bool {
 	if body := message.Body(); message.Type() == protocol.TypePackedRedeem {
 		return len(body) > 2 && body[2] != 0
+	} else if message.Type() == protocol.TypeShortRedeem {
+		return len(body) > 0 && body[0] != 0
 	}
 	for index := range countRedemptions(message) {
 		if message[redeemPrefixSize+index*redemptionSize+finalOffset] != 0 {
