@@ -2,7 +2,6 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
+	"github.com/novellastream/chunkpay/internal/admin/eventserver"
 	"github.com/novellastream/chunkpay/internal/base/httpserver"
 	"github.com/novellastream/chunkpay/internal/storage/archive"
 	"github.com/novellastream/chunkpay/internal/storage/bucket"
@@ -69,7 +69,7 @@ func newBackupCommand() *cobra.Command {
 			var err error
 			if *follow {
 				slog.Info("following the feed", "archive", getArchiveDirectory(command))
-				err = followFeed(ctx, writer, mirror, source, *metricsAddress)
+				err = followFeed(command, writer, mirror, source, *metricsAddress)
 			} else {
 				err = writer.Summarize(ctx, source)
 			}
@@ -116,10 +116,23 @@ func describeDamage(reports []archive.ShardReport) error {
 	return fmt.Errorf("the new entries are archived, but %w:\n%s", archive.ErrDamaged, strings.Join(damage, "\n"))
 }
 
-// followFeed keeps the archive current until ctx ends, and also the bucket of mirror unless that
-// is nil. It serves their monitoring routes unless metricsAddress is empty.
-func followFeed(ctx context.Context, writer *archive.Writer, mirror *bucket.Mirror, source archive.Source, metricsAddress string) error {
-	group, ctx := errgroup.WithContext(ctx)
+// followFeed keeps the archive current until the command is stopped, and also the bucket of mirror unless that is nil.
+// It serves their monitoring routes unless metricsAddress is empty, and the events if the configuration has their address.
+func followFeed(command *cobra.Command, writer *archive.Writer, mirror *bucket.Mirror, source archive.Source, metricsAddress string) error {
+	group, ctx := errgroup.WithContext(command.Context())
+	cluster, err := loadCluster(command)
+	if err != nil {
+		return err
+	}
+	if cluster.Events.Address != "" {
+		listener, err := eventserver.Listen(cluster)
+		if err != nil {
+			return err
+		}
+		slog.Info("serving events", "address", listener.Addr())
+		openView := func() (*archive.Archive, error) { return archive.Open(getArchiveDirectory(command), cluster.ID) }
+		group.Go(func() error { return eventserver.Serve(ctx, listener, openView) })
+	}
 	var parts []archive.Monitored
 	if mirror != nil {
 		parts = append(parts, mirror)

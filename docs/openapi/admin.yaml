@@ -130,6 +130,33 @@ paths:
           description: Success.
           content: {application/json: {schema: {$ref: '#/components/schemas/Escrow'}}}
         default: {$ref: '#/components/responses/Failure'}
+  /v1/accounts/{account}/trace:
+    parameters:
+    - {$ref: '#/components/parameters/Account'}
+    - {$ref: '#/components/parameters/AccountFormat'}
+    get:
+      operationId: traceAccount
+      summary: List an account's recent incoming chains and refused redemptions
+      x-roles: [support, freeze, billing]
+      responses:
+        '200':
+          description: Success.
+          content: {application/json: {schema: {$ref: '#/components/schemas/Trace'}}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/events:
+    get:
+      operationId: streamEvents
+      summary: Stream the events of all shards
+      description: It needs events.address in chunkpay.toml, and a running backup. docs/events.md describes the lines.
+      x-roles: [events, billing]
+      parameters:
+      - {name: after, in: query, required: true, schema: {type: string}, description: 'The cursor of a checkpoint, or `start`.'}
+      - {name: follow, in: query, schema: {type: boolean, default: false}, description: Keep the stream open for later events.}
+      responses:
+        '200':
+          description: One JSON object for each line, whose `kind` is that of an event, `checkpoint`, or in the last line of a failed stream `error`.
+          content: {application/x-ndjson: {}}
+        default: {$ref: '#/components/responses/Failure'}
   /v1/balances:
     post:
       operationId: getBalances
@@ -633,6 +660,40 @@ components:
         frozen_at: {type: string, format: date-time}
         operator: {type: string}
         reason: {type: string}
+    Trace:
+      type: object
+      additionalProperties: false
+      required: [account_id, chains, refusals, chains_complete_since, refusals_complete_since, missing_brokers]
+      properties:
+        account_id: {type: string, description: In hexadecimal.}
+        chains: {type: array, items: {$ref: '#/components/schemas/IncomingChain'}, description: The newest is first.}
+        refusals: {type: array, items: {$ref: '#/components/schemas/RefusedRedemption'}, description: The newest is first.}
+        chains_complete_since: {type: string, format: date-time}
+        refusals_complete_since: {type: string, format: date-time}
+        missing_brokers: {type: array, items: {type: integer}, description: 'Brokers that did not answer, whose records both lists lack.'}
+    IncomingChain:
+      type: object
+      additionalProperties: false
+      required: [chain, payer_id, state, length, credited_count, earned]
+      properties:
+        chain: {$ref: '#/components/schemas/ChainID'}
+        payer_id: {type: string}
+        state: {type: string, enum: [unredeemed, redeemed, closed, unknown]}
+        opened_at: {type: string, format: date-time, description: Absent if the open is forgotten.}
+        redeemed_at: {type: string, format: date-time, description: The time of the last accepted redemption.}
+        length: {type: integer, description: The number of funded tokens.}
+        credited_count: {type: integer}
+        earned: {type: integer, format: int64}
+    RefusedRedemption:
+      type: object
+      additionalProperties: false
+      required: [time, chain, payer_id, index, code]
+      properties:
+        time: {type: string, format: date-time}
+        chain: {$ref: '#/components/schemas/ChainID'}
+        payer_id: {type: string}
+        index: {type: integer}
+        code: {$ref: '#/components/schemas/Code'}
     StaffToken:
       type: object
       additionalProperties: false

@@ -56,6 +56,7 @@ type Cluster struct {
 	Gateway     GatewaySettings `toml:"gateway"`
 	GatewayPool GatewayPool     `toml:"gateway_pool,omitempty"`
 	Monitoring  Monitoring      `toml:"monitoring,omitempty"`
+	Events      Events          `toml:"events,omitempty"`
 	STUN        STUN            `toml:"stun,omitempty"`
 	ICEServers  []ICEServer     `toml:"ice_servers,omitempty"`
 	Brokers     []Node          `toml:"brokers"`

@@ -34,7 +34,7 @@ func (c *Cluster) validate(unknownKeys []toml.Key) error {
 		return fmt.Errorf("login.issuer (%q), login.audience (%q) and login.jwks (%q) must not be empty", c.Login.Issuer, c.Login.Audience, c.Login.JWKS)
 	}
 	return errors.Join(c.Restore.validate(), c.Payments.validate(), c.validateNodes(), c.Broker.validate(), c.Gateway.validate(), c.GatewayPool.validate(), c.Monitoring.validate(),
-		c.validateICEServers(), c.validateStaff())
+		c.validateICEServers(), c.validateStaff(), c.Events.validate())
 }
 
 func (p *Payments) validate() error {

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"os/exec"
 	"slices"
 	"testing"
 	"time"
@@ -147,12 +148,19 @@ func (a *checkedAPI) exchange(validation *openapi3filter.RequestValidationInput,
 
 func TestServersMatchTheirDescriptions(t *testing.T) {
 	provider := identityprovider.Start(t)
+	ports := new(cluster.Cluster)
+	eventsAddress := testutil.Must(ports.ReserveAddresses(1))[0]
+	t.Cleanup(func() { requireSuccess(t, ports.Stop()) })
 	initialize := func(settings *config.Cluster, directory string) error {
 		settings.ShardCount, settings.ReplicaCount, settings.Staff = 1, 1, provider.BuildSettings()
+		settings.Events.Address = eventsAddress
 		requireSuccess(t, cluster.Initialize(settings, directory))
 		return settings.ReplaceStaffKey()
 	}
 	settings := clustertest.Start(t, cluster.Options{BrokerCount: 1, GatewayCount: 1, Initialize: initialize}).Config
+	backup := exec.Command(clustertest.BuildExecutable(t), "backup", "--follow", "--dir", settings.Directory)
+	requireSuccess(t, backup.Start())
+	defer func() { _, _ = backup.Process.Kill(), backup.Wait() }()
 	adminAPI := loadAPI(t, "admin.yaml", settings.Brokers[0].AdminAddress, settings.LoadAdminTLS, settings.LoadAdminIssuer)
 	viewerAPI := loadAPI(t, "viewer.yaml", settings.Gateways[0].Address, settings.LoadViewerTLS, settings.LoadLoginIssuer)
 	write := func(path string, item any) {
@@ -166,6 +174,9 @@ func TestServersMatchTheirDescriptions(t *testing.T) {
 	write("/v1/deposits", admin.Deposit{Account: "bob", Amount: 1, Class: payword.Cash, Reference: "second"})
 	adminAPI.call(http.MethodGet, "/v1/accounts/bob", nil, http.StatusOK, &payee)
 	callViewerOperations(viewerAPI, payee.ID)
+	adminAPI.call(http.MethodGet, "/v1/accounts/bob/trace", nil, http.StatusOK, nil)
+	adminAPI.call(http.MethodGet, "/v1/events?after=start", nil, http.StatusOK, nil)
+	adminAPI.call(http.MethodGet, "/v1/events?after=yesterday", nil, http.StatusBadRequest, nil)
 	write("/v1/deposits", admin.Deposit{Account: "alice", Amount: 5, Class: payword.Promo, Reference: "promo", ExpiresAt: time.Now().Add(time.Hour)})
 	write("/v1/adjustments", admin.Adjustment{Account: "alice", Amount: -6_000_000, Class: payword.Cash, Reference: "adjustment", Reason: "typo"})
 	write("/v1/allowance-lowerings", admin.AllowanceLowering{Account: "alice", Reference: "cancellation"})

@@ -91,6 +91,8 @@ type Server struct {
 	// slots holds one element for each request in progress.
 	slots  chan struct{}
 	window sendWindow
+	// serving is the context of Serve.
+	serving context.Context
 	// quotaMutex is held while a request moves quota and uses it.
 	quotaMutex sync.Mutex
 }
@@ -123,6 +125,7 @@ func (s *Server) listRoutes() []route {
 		{"GET " + admin.PathAccounts + "{account}/escrow", accountReaders, s.handleEscrow},
 		{"GET " + admin.PathAccounts + "{account}/statement", accountReaders, s.handleStatement},
 		{"GET " + admin.PathAccounts + "{account}/history", accountReaders, s.handleHistory},
+		{"GET " + admin.PathAccounts + "{account}" + admin.TraceSuffix, accountReaders, s.handleTrace},
 		{"GET " + admin.PathFreezes, accountReaders, s.handleListFreezes},
 		{"GET " + admin.PathSavings, []auth.Role{auth.RoleBilling, auth.RoleOperator}, s.handleSavings},
 		{"GET " + admin.PathSuspects, anyRole, s.handleSuspects},
@@ -154,6 +157,7 @@ func New(options Options) (*Server, error) {
 	for _, next := range s.listRoutes() {
 		s.addRoute(next.pattern, next.roles, s.newJSONResponder(next.handle))
 	}
+	s.addRoute("GET "+admin.PathEvents, []auth.Role{auth.RoleEvents, auth.RoleBilling}, s.serveEvents)
 	s.addAuditedRoute("POST "+admin.PathTokens, s.exchangeToken)
 	s.addAuditedRoute("/", s.refuseUnknownRoute)
 	s.addFeed()
@@ -178,6 +182,7 @@ func (s *Server) addMonitoring() {
 // Serve serves HTTPS on listener until ctx ends, and then answers the requests
 // that it has received.
 func (s *Server) Serve(ctx context.Context, listener net.Listener, tlsConfig *tls.Config) {
+	s.serving = ctx
 	server := &http.Server{
 		Handler: http.HandlerFunc(s.serveRequest), TLSConfig: tlsConfig, ReadTimeout: readTimeout,
 		ErrorLog: slog.NewLogLogger(s.options.Logger.Handler(), slog.LevelDebug),

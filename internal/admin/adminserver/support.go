@@ -13,6 +13,15 @@ import (
 type SupportBackend interface {
 	// ListFreezes is a linearizable read, on whichever broker leads the shard. The page has Next if it has reached the limit.
 	ListFreezes(ctx context.Context, query admin.FreezeQuery) (admin.FreezePage, *protocol.Error)
+	TraceAccount(ctx context.Context, account payword.AccountID) *admin.Trace
+}
+
+func (s *Server) handleTrace(request *http.Request, _ *auditRecord) (any, *protocol.Error) {
+	account, failure := s.parseAccount(request)
+	if failure != nil {
+		return nil, failure
+	}
+	return s.options.Backend.TraceAccount(request.Context(), account), nil
 }
 
 func (s *Server) handleListFreezes(request *http.Request, _ *auditRecord) (any, *protocol.Error) {

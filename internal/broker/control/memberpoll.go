@@ -75,6 +75,7 @@ func (p *memberPoller) followMembers(ctx context.Context) {
 		if !p.hasConverged() || time.Since(polledAt) > memberPollInterval {
 			polledAt = time.Now()
 			p.pollMembers(ctx)
+			p.updateTracedBrokers()
 		}
 		// A broker that has handed its shards over stays degraded, or they would return to it.
 		_, isAgreed := p.clock.Read()

@@ -47,6 +47,9 @@ func (w *worker) queueReplies(p *proposal) {
 	if p.entry != nil && p.code == protocol.CodeOK {
 		w.pipeline.delays.recordEntry(p, now)
 	}
+	if p.code == protocol.CodeOK {
+		w.recordTrace(p, now)
+	}
 	if len(p.batches) > 0 {
 		w.pipeline.metrics.latency.Observe(now.Sub(p.batches[0].arrival).Seconds())
 	}

@@ -21,6 +21,7 @@ type worker struct {
 	// recipients lists the connections whose output this worker has made non-empty.
 	recipients []*connection
 	opened     protocol.Opened
+	trace      traceBuffer
 }
 
 // keyWork collects the cryptographic work under one key and restore, so that it is done in bulk.

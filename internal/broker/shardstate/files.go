@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/novellastream/chunkpay/internal/broker/trace"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/storage/feed"
 	"github.com/novellastream/chunkpay/internal/storage/history"
@@ -16,9 +17,10 @@ import (
 // OpenAll returns an empty copy of each shard of cluster, with its files under dataDirectory.
 func OpenAll(cluster *config.Cluster, dataDirectory string, logger *slog.Logger) (shards []*Shard, err error) {
 	maxSpoolSize := int64(cluster.Broker.FeedRetentionMiB) << 20 / int64(cluster.ShardCount)
-	index := NewIndex(dataDirectory, logger)
+	index, recorder := NewIndex(dataDirectory, logger), trace.NewRecorder()
 	for id := range cluster.ShardCount {
 		s := New(id, cluster.ShardCount)
+		s.Trace = recorder
 		s.History.Store, s.References.Store, s.References.Index = LocateHistory(dataDirectory, id), LocateSpills(dataDirectory, id), index
 		if s.Spool, err = feed.OpenSpool(locateSpool(dataDirectory, id), maxSpoolSize); err != nil {
 			return nil, err

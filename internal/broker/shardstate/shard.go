@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"sync/atomic"
 
+	"github.com/novellastream/chunkpay/internal/broker/trace"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/replica"
 	"github.com/novellastream/chunkpay/internal/storage/feed"
@@ -28,6 +29,8 @@ type Shard struct {
 	Missing     MissingFiles
 	Spool       *feed.Spool
 	Checkpoints CheckpointStore
+	// Trace receives what the broker answers as the leader. All shards of OpenAll share it, and so its memory.
+	Trace *trace.Recorder
 	// servingChanges counts the changes between serving and not serving. It is
 	// odd while this broker serves the shard.
 	servingChanges atomic.Uint64
@@ -40,7 +43,7 @@ func New(id, shardCount uint16) *Shard {
 	recorder := history.NewDurableRecorder(id, shardCount)
 	spills := references.NewSpillSet(id, recorder.Ledger)
 	recorder.OnSpill = spills.AddFile
-	return &Shard{ID: id, ShardCount: shardCount, History: recorder, Ledger: recorder.Ledger, References: spills}
+	return &Shard{ID: id, ShardCount: shardCount, History: recorder, Ledger: recorder.Ledger, References: spills, Trace: trace.NewRecorder()}
 }
 
 // GetServingChanges returns a counter that increases whenever the result of IsServing changes.

@@ -17,6 +17,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/durable"
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/config/auth"
+	"github.com/novellastream/chunkpay/internal/config/authority"
 	"github.com/novellastream/chunkpay/internal/config/keystore"
 )
 
@@ -48,7 +49,7 @@ func Write(output io.Writer, cluster *config.Cluster, node config.Identity) erro
 	}
 	err = writeText(writer, nameEntry, name)
 	if node.Role == config.RoleBackup {
-		err = errors.Join(err, writeBackupToken(writer, cluster))
+		err = errors.Join(err, writeBackupToken(writer, cluster), writeBackupCredential(writer, cluster))
 	}
 	for index := 0; err == nil && index < len(paths); index++ {
 		err = writeFile(writer, cluster, paths[index])
@@ -105,6 +106,18 @@ func writeBackupToken(writer *tar.Writer, cluster *config.Cluster) error {
 		return err
 	}
 	return writeText(writer, backupEnvironmentName, backupTokenVariable+"="+token+"\n")
+}
+
+// writeBackupCredential writes nothing unless the backup serves events.
+func writeBackupCredential(writer *tar.Writer, cluster *config.Cluster) error {
+	if cluster.Events.Address == "" {
+		return nil
+	}
+	credential, err := authority.IssueBackupCredential(cluster)
+	if err != nil {
+		return err
+	}
+	return writeText(writer, path.Join(keystore.DirectoryName, authority.BackupCredentialName), string(credential))
 }
 
 func writeText(writer *tar.Writer, name, text string) error {

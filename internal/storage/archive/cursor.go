@@ -87,6 +87,13 @@ func (s *entryStore) findPrecedingEnd(number uint64) (end Cursor) {
 	return end
 }
 
-func describeForeignCursor(resume Cursor) error {
-	return fmt.Errorf("%w; discard the stored events after the cursor %d-%d, and resume there", ErrForeignCursor, resume.Timeline, resume.EntryCount)
+// foreignCursorError is ErrForeignCursor with the cursor at which its reader can resume.
+type foreignCursorError struct{ resume Cursor }
+
+func describeForeignCursor(resume Cursor) error { return &foreignCursorError{resume} }
+
+func (e *foreignCursorError) Error() string {
+	return fmt.Sprintf("%v; discard the stored events after the cursor %d-%d, and resume there", ErrForeignCursor, e.resume.Timeline, e.resume.EntryCount)
 }
+
+func (*foreignCursorError) Unwrap() error { return ErrForeignCursor }

@@ -56,6 +56,10 @@ type eventReader struct {
 	observe       func(*Event)
 	// observeEntry, if set, receives each entry after the cursor after, before its events.
 	observeEntry func(entry []byte) error
+	// afterCursor, if set, receives the cursor of each entry or gap after the cursor after, once its events are observed.
+	afterCursor func(EventCursor) error
+	// emittedTime is the time of the last entry that has no unobserved events.
+	emittedTime time.Time
 	// maxMillis is Event.MaxEarlierMillis for the next events.
 	maxMillis int64
 	// failure ends the replay at a gap.
@@ -64,6 +68,8 @@ type eventReader struct {
 	entryEvents []Event
 	// openNotes is the file openNotesName, and closedNotes the history file last read.
 	openNotes, closedNotes noteIndex
+	// notesErr is the damage of openNotes.
+	notesErr error
 	// discardedNotes is the file of a discardedSegment that was last read.
 	discardedNotes noteIndex
 	// closedAwaitsNotes is true if closedNotes is from a file that a broker's copy has yet to replace.
@@ -91,24 +97,45 @@ func (a *Archive) replayEvents(ctx context.Context, shard uint16, r *eventReader
 	if int(shard) >= len(a.shards) {
 		return end, fmt.Errorf("shard %d is not between 0 and %d", shard, len(a.shards)-1)
 	}
-	s := a.shards[shard]
-	if err := s.entries.checkCursor(r.after.Cursor); err != nil {
-		return end, errors.Join(s.entries.inventoryErr, err)
+	if err := r.start(a.shards[shard]); err != nil {
+		return end, err
+	}
+	err = r.advance(ctx, nil)
+	return findEarliestTime([]*ledger.Shard{r.state}), r.describeEnd(cmp.Or(r.failure, err))
+}
+
+// checkEventCursor makes the checks of after that need no replay.
+func (s *shardArchive) checkEventCursor(after EventCursor) error {
+	if err := s.entries.checkCursor(after.Cursor); err != nil {
+		return errors.Join(s.entries.inventoryErr, err)
 	}
 	// A cursor with a hash is from an archived entry, so this archive would have to have it.
-	if last, _ := s.entries.findEnd(); r.after.Hash != 0 && r.after.isAfter(last) {
-		return end, errors.Join(s.entries.inventoryErr, fmt.Errorf("the archive ends at the cursor %d-%d, before the given one; "+
+	if last, _ := s.entries.findEnd(); after.Hash != 0 && after.isAfter(last) {
+		return errors.Join(s.entries.inventoryErr, fmt.Errorf("the archive ends at the cursor %d-%d, before the given one; "+
 			"the archive is an older copy, or the cursor is from another one and a restore has discarded its entry", last.Timeline, last.EntryCount))
 	}
+	return nil
+}
+
+// loadNotes replaces all notes with the current ones of s.
+func (r *eventReader) loadNotes(s *shardArchive) {
+	r.recentNotes, r.closedNotes, r.discardedNotes = noteIndex{}, noteIndex{}, noteIndex{}
 	// A running backup deletes recent notes after it has replaced the open ones, and that after it has listed a closed segment.
 	s.notes.addRecentNotes(&r.recentNotes, history.Segment{End: ledger.Position{EntryCount: math.MaxUint64}})
-	var notesErr error
-	r.openNotes, notesErr = s.notes.readOpenNotes()
+	r.openNotes, r.notesErr = s.notes.readOpenNotes()
 	s.history.loadCatalog()
+}
+
+// start loads the last snapshot of s before the cursor r.after.
+func (r *eventReader) start(s *shardArchive) error {
+	if err := s.checkEventCursor(r.after); err != nil {
+		return err
+	}
+	r.loadNotes(s)
 	r.replayer = s.newReplayer(func(file snapshotFile) bool { return !file.getCursor().isAfter(r.after.Cursor) })
 	r.recorder.SetObserver(func(event *ledger.Event) {
 		if r.cursor.isAfter(r.after.Cursor) {
-			r.entryEvents = append(r.entryEvents, Event{Shard: shard, Event: *event, EntryCount: r.cursor.EntryCount})
+			r.entryEvents = append(r.entryEvents, Event{Shard: s.id, Event: *event, EntryCount: r.cursor.EntryCount})
 		}
 	})
 	r.beforeEntry = func(entry []byte) error {
@@ -117,17 +144,40 @@ func (a *Archive) replayEvents(ctx context.Context, shard uint16, r *eventReader
 		}
 		return r.observeEntry(entry)
 	}
-	r.afterEntry, r.onGap = r.emitEntry, r.emitGap
+	r.afterEntry, r.onGap = r.emitEntry, r.finishGap
 	r.beforeGap = func() { r.cursorBeforeGap, r.closedBeforeGap = r.cursor, slices.Clone(r.recorder.GetCatalog().Closed) }
-	if err = r.checkHash(); err == nil {
-		err = r.advance(ctx, nil)
-		err = cmp.Or(r.failure, err)
+	if err := r.checkHash(); err != nil {
+		return r.describeEnd(err)
 	}
-	info, statErr := os.Stat(s.entries.getInventoryPath())
+	return r.reportCursor()
+}
+
+// describeEnd returns the damage, and the error err that has ended the replay, unless a running backup will remove its cause.
+func (r *eventReader) describeEnd(err error) error {
+	info, statErr := os.Stat(r.archive.entries.getInventoryPath())
 	if errors.Is(err, errAwaitsNotes) && statErr == nil && time.Since(info.ModTime()) < noteTimeout {
 		err = nil
 	}
-	return findEarliestTime([]*ledger.Shard{r.state}), errors.Join(appendError(r.damage, s.history.catalogErr, notesErr, err)...)
+	return errors.Join(appendError(r.damage, r.archive.history.catalogErr, r.notesErr, err)...)
+}
+
+// reportCursor is called once the events up to r.cursor are observed.
+func (r *eventReader) reportCursor() error {
+	if r.afterCursor == nil {
+		return nil
+	}
+	r.emittedTime = time.UnixMilli(r.recorder.GetCatalog().Open.EndMillis)
+	if !r.cursor.isAfter(r.after.Cursor) {
+		return nil
+	}
+	return r.afterCursor(r.getEventCursor())
+}
+
+func (r *eventReader) finishGap(before, after *ledger.Snapshot) {
+	r.emitGap(before, after)
+	if r.failure == nil {
+		r.failure = r.reportCursor()
+	}
 }
 
 func (r *eventReader) getEventCursor() EventCursor {
@@ -164,7 +214,7 @@ func (r *eventReader) emitEntry() error {
 		r.emitEvent(event)
 	}
 	r.entryEvents, r.maxMillis = r.entryEvents[:0], max(r.maxMillis, r.recorder.GetCatalog().Open.EndMillis)
-	return nil
+	return r.reportCursor()
 }
 
 func (r *eventReader) emitEvent(event *Event) {

@@ -11,6 +11,8 @@ spec:
   selector: {{- $labels | nindent 4 }}
   ports:
     - {name: metrics, port: 7301}
+    # The backup serves brokers here if chunkpay.toml has events.address.
+    - {name: events, port: 7302}
 ---
 apiVersion: apps/v1
 kind: StatefulSet
@@ -63,6 +65,7 @@ spec:
             - secretRef: {name: {{ .Values.backup.environmentSecret }}}
           ports:
             - {name: metrics, containerPort: 7301}
+            - {name: events, containerPort: 7302}
           readinessProbe:
             httpGet: {path: /readyz, port: metrics}
             periodSeconds: 5
