@@ -201,7 +201,7 @@ func Run(ctx context.Context, options Options) error {
 	adminGoroutine.Go(func() { adminServer.Serve(servingAdmin, adminListener, b.network.AdminServerTLS()) })
 	goroutines.Go(func() { b.acceptConnections(serving, listener) })
 	goroutines.Go(func() { b.settings.Run(serving, b.pipeline.AcceptGateways) })
-	goroutines.Go(func() { b.settler.Run(serving) })
+	goroutines.Go(func() { b.settler.Run(serving, b.cluster.Broker.BatchWindow) })
 	goroutines.Go(func() { b.runTracker(serving) })
 	goroutines.Go(func() { b.fitness.Run(serving) })
 	goroutines.Go(func() { b.control.Run(serving) })

@@ -53,7 +53,7 @@ func (c *Cluster) RecordFounders() {
 }
 
 func newBrokerSettings() BrokerSettings {
-	return BrokerSettings{BatchWindow: 50 * time.Millisecond, AccountRequestRate: 500, AccountFailureRate: 4, RebuildDelay: time.Minute, FeedRetentionMiB: 2048}
+	return BrokerSettings{BatchWindow: 40 * time.Millisecond, AccountRequestRate: 500, AccountFailureRate: 4, RebuildDelay: time.Minute, FeedRetentionMiB: 2048}
 }
 
 func (s *BrokerSettings) validate() error {

@@ -141,14 +141,15 @@ func (n *Node) step(input func()) bool {
 // runPeriodically calls action once in each interval, at the start of a round, when
 // a process under load wakes up and sends anyway. It skips the periods that it misses.
 func (n *Node) runPeriodically(interval time.Duration, action func()) {
-	roundOffset := pacing.NewBrokerPacer(n.config.RoundInterval).Offset
+	roundOffset := pacing.NewRoundSchedule(n.config.RoundInterval).Offset
 	timer := time.NewTimer(interval)
 	defer timer.Stop()
 	for {
 		select {
 		case <-timer.C:
 			action()
-			timer.Reset(max(pacing.FindAlignedDelay(time.Now().Add(-roundOffset), interval), interval/2))
+			delay := pacing.FindPeriodicDelay(time.Now().Add(-roundOffset), interval, n.config.RoundInterval)
+			timer.Reset(max(delay, interval/2))
 		case <-n.Done():
 			return
 		}

@@ -300,7 +300,9 @@ type inboundBatch struct {
 	requestCount int
 	// periodicCount is the number of those for which wire.IsPeriodic holds.
 	periodicCount int
-	arrival       time.Time
+	// isUrgent is true if wire.IsUrgent holds for one of them.
+	isUrgent bool
+	arrival  time.Time
 	// credential is nil unless the batch has an admin token.
 	credential *credential
 }
@@ -324,13 +326,14 @@ func (b *inboundBatch) parse(shardCount uint16) (err error) {
 	if b.id, b.shard, b.requests, err = wire.SplitRequests(b.packet); err != nil {
 		return err
 	}
-	b.requestCount, b.periodicCount, b.arrival = 0, 0, time.Now()
+	b.requestCount, b.periodicCount, b.isUrgent, b.arrival = 0, 0, false, time.Now()
 	for rest := b.requests; len(rest) > 0; b.requestCount++ {
 		_, message, following, failure := wire.SplitRequest(rest)
 		if failure != nil {
 			return fmt.Errorf("request %d of batch %d: %w", b.requestCount, b.id, failure)
 		}
 		rest = following
+		b.isUrgent = b.isUrgent || wire.IsUrgent(message)
 		if wire.IsPeriodic(message.Type()) {
 			b.periodicCount++
 		}

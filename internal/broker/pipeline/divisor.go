@@ -20,7 +20,7 @@ func (p *Pipeline) updateWindowDivisor() {
 	}
 	p.mutex.Lock()
 	p.windowDivisor = divisor
-	p.pacer.SetBrokerWindows(pacing.Windows{BatchWindow: p.Cluster.Broker.BatchWindow, Divisor: divisor})
+	p.rounds.SetWindows(pacing.Windows{BatchWindow: p.Cluster.Broker.BatchWindow, Divisor: divisor})
 	p.mutex.Unlock()
 	for c := range p.connections {
 		c.sendWindowDivisor()

@@ -117,7 +117,7 @@ type Pipeline struct {
 	// windowDivisor is written with both connectionMutex and mutex held.
 	windowDivisor  int
 	roundScheduled bool
-	pacer          pacing.Pacer
+	rounds         pacing.RoundSchedule
 	// nextShard is where the next cut begins, so that all shards share the active size.
 	nextShard int
 }
@@ -147,7 +147,7 @@ func (q *shardQueue) isEmpty() bool { return len(q.batches) == 0 && q.maintenanc
 func New(options Options, shards []*shardstate.Shard) *Pipeline {
 	p := &Pipeline{
 		Options: options, windowDivisor: 1, metrics: newMetrics(), connections: map[*connection]struct{}{},
-		pacer: pacing.NewBrokerPacer(options.Cluster.Broker.BatchWindow), limits: newAccountLimits(options.Cluster.Broker),
+		rounds: pacing.NewRoundSchedule(options.Cluster.Broker.BatchWindow), limits: newAccountLimits(options.Cluster.Broker),
 		maxActiveSize: maxActiveSizePerCore * min(runtime.GOMAXPROCS(0), maxActiveCoreCount), queues: make([]shardQueue, len(shards)),
 	}
 	for _, s := range shards {
@@ -178,15 +178,19 @@ func (p *Pipeline) enqueue(batch *inboundBatch) {
 		batch.release()
 		return
 	}
-	p.pacer.RecordRequests(batch.arrival, batch.requestCount-batch.periodicCount)
+	p.rounds.RecordRequests(batch.arrival, batch.requestCount-batch.periodicCount)
 	queue.batches = append(queue.batches, batch)
 	queue.size += len(batch.requests)
 	p.queuedSize += len(batch.requests)
 	if queue.size >= fullProposalSize && p.canCutLocked(queue) {
 		go p.propose([]*proposal{p.cutLocked(batch.shard)})
 	}
-	if !queue.isEmpty() {
-		p.scheduleRoundLocked()
+	if queue.isEmpty() {
+		return
+	}
+	p.scheduleRoundLocked()
+	if batch.isUrgent && p.rounds.StartJoinRound(batch.arrival) {
+		p.roundTimer.Reset(0)
 	}
 }
 
@@ -219,7 +223,7 @@ func (p *Pipeline) popLocked(queue *shardQueue) *inboundBatch {
 func (p *Pipeline) scheduleRoundLocked() {
 	if !p.roundScheduled {
 		p.roundScheduled = true
-		p.roundTimer.Reset(p.pacer.FindDelay(time.Now()))
+		p.roundTimer.Reset(p.rounds.FindDelay(time.Now()))
 	}
 }
 

@@ -20,8 +20,7 @@ import (
 
 const (
 	// Interval is the usual delay of a refund. Each interval costs one
-	// message for every pair of shards with closed chains. It is a multiple of the period
-	// of the slow lane, whose rounds have an entry for every shard anyway.
+	// message for every pair of shards with closed chains.
 	Interval = 500 * time.Millisecond
 	// settlementLead lets the messages join the window that ends with their interval.
 	settlementLead = 4 * time.Millisecond
@@ -105,9 +104,11 @@ func NewSettler(shards []*shardstate.Shard, enqueue func(shard uint16, work Main
 	return &Settler{shards: shards, enqueue: enqueue, logger: logger, sources: make([]settlementSource, len(shards))}
 }
 
-// Run settles until ctx ends.
-func (s *Settler) Run(ctx context.Context) {
-	for round := 1; sleep.For(ctx, pacing.FindAlignedDelay(time.Now().Add(settlementLead), Interval)) == nil; round++ {
+// Run settles until ctx ends. Its messages join the rounds of the slow lane, which have an entry
+// for every shard anyway.
+func (s *Settler) Run(ctx context.Context, batchWindow time.Duration) {
+	slowPeriod := pacing.Windows{BatchWindow: batchWindow}.GetSlowPeriod()
+	for round := 1; sleep.For(ctx, pacing.FindPeriodicDelay(time.Now().Add(settlementLead), Interval, slowPeriod)) == nil; round++ {
 		s.runRound(round%int(tickInterval/Interval) == 0)
 		s.Router.Flush()
 	}

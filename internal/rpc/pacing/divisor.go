@@ -12,7 +12,7 @@ const (
 
 // FindWindowDivisor returns the number of parts into which a cluster with processCount gateway
 // processes divides its batch window. Shorter windows serve joiners sooner, tolerate clocks
-// that disagree, and spread the packets of the SlowLane, whose period stays the same. See
+// that disagree, and spread the packets of the SlowLane. See
 // journal/decisions/two-lanes.md.
 func FindWindowDivisor(processCount int) int {
 	divisor := MaxWindowDivisor
@@ -49,5 +49,5 @@ func (w Windows) findNextPeriodEnd(now time.Time) time.Time {
 		w.Phase = 0
 	}
 	start := now.Add(w.GetLength() / 2)
-	return start.Add(FindAlignedDelay(start.Add(time.Duration(w.Phase)*w.GetLength()), SlowWindowCount*w.BatchWindow))
+	return start.Add(FindAlignedDelay(start.Add(time.Duration(w.Phase)*w.GetLength()), w.GetSlowPeriod()))
 }

@@ -21,9 +21,8 @@ const (
 	lightInterval = 10 * time.Millisecond
 	lightBurst    = 500 * time.Millisecond
 
-	// These cover the delays of scheduling and of the network, which do not grow with the window.
-	maxWriteLead   = 6 * time.Millisecond
-	maxRoundOffset = 7 * time.Millisecond
+	// maxWriteLead covers the delays of scheduling and of the network, which do not grow with the window.
+	maxWriteLead = 6 * time.Millisecond
 )
 
 // Pacer spaces the actions of one process. It is not safe for concurrent use.
@@ -47,19 +46,6 @@ func NewRouterPacer(window time.Duration) (p Pacer) {
 // SetRouterWindows changes the windows of a result of NewRouterPacer.
 func (p *Pacer) SetRouterWindows(windows Windows) {
 	p.Interval, p.Tolerance = windows.GetLength(), windows.findWriteLead()
-}
-
-// NewBrokerPacer returns the pacer of a broker's rounds. A round follows the
-// routers' writes by enough to include those of a busy gateway. Batches that miss
-// it cause another round, at most half a batch window later. See journal/decisions/broker-rounds.md.
-func NewBrokerPacer(window time.Duration) (p Pacer) {
-	p.SetBrokerWindows(Windows{BatchWindow: window})
-	return p
-}
-
-// SetBrokerWindows changes the windows of a result of NewBrokerPacer.
-func (p *Pacer) SetBrokerWindows(windows Windows) {
-	p.Interval, p.Offset = min(windows.BatchWindow/2, windows.GetLength()), min(windows.BatchWindow/7, maxRoundOffset)
 }
 
 // RecordRequests counts the requests of an action towards the load.
@@ -90,11 +76,15 @@ func (p *Pacer) FindDelay(now time.Time) time.Duration {
 // FindSlack returns how much longer an action that is due may wait without missing its
 // window, or 0.
 func (p *Pacer) FindSlack(now time.Time) time.Duration {
-	overrun := p.Tolerance / 2
-	if slack := FindAlignedDelay(now.Add(-p.Offset-overrun), p.Interval); slack <= p.Interval/2+overrun && !p.IsLight(now) {
+	if slack := FindAlignedDelay(now.Add(-p.Offset), p.Interval); slack <= p.Interval/2 && !p.IsLight(now) {
 		return slack
 	}
 	return 0
+}
+
+// IsNearWindowEnd reports whether the end of a window is a little before or after now, under load.
+func (p *Pacer) IsNearWindowEnd(now time.Time) bool {
+	return !p.IsLight(now) && FindAlignedDelay(now.Add(-p.Offset-p.Tolerance/2), p.Interval) < 2*p.Tolerance
 }
 
 // FindAlignedDelay returns the time until the next multiple of interval in wall time.

@@ -13,9 +13,9 @@ func TestDelayFollowsLoad(t *testing.T) {
 		expected time.Duration
 	}{
 		"router waits for the window":          {NewRouterPacer(window), 33 * time.Millisecond},
-		"broker gives a late batch a turn":     {NewBrokerPacer(window), window/2 + window/7 - 7*time.Millisecond},
+		"broker gives a late batch a turn":     {NewRoundSchedule(window).Pacer, window/2 + maxRoundOffset - 7*time.Millisecond},
 		"router is not woken for a short wait": {NewRouterPacer(8 * time.Millisecond), 0},
-		"window of 0 never waits":              {NewBrokerPacer(0), 0},
+		"window of 0 never waits":              {NewRoundSchedule(0).Pacer, 0},
 	} {
 		pacer := testCase.pacer
 		if pacer.RecordRequests(now, 5); pacer.FindDelay(now) != 0 {

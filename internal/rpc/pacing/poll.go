@@ -55,7 +55,12 @@ func (s *PollSchedule) PlanPoll(now time.Time, previous Poll, state PollState) (
 	untilEnd, awaitsReplies := s.windowEnd.Sub(now), state.LongestWait > 0
 	delay := untilEnd + s.replyOffset
 	if s.testsOffset {
-		s.replyOffset = min(adjustEstimate(s.replyOffset, awaitsReplies, 8, batchWindow), batchWindow/2)
+		// Nearly all replies of the slow lane precede its first poll. A joiner is worth earlier and more polls.
+		ratio := 1
+		if state.IsInSlowLane {
+			ratio = 8
+		}
+		s.replyOffset = min(adjustEstimate(s.replyOffset, awaitsReplies, ratio, batchWindow), batchWindow/2)
 	}
 	if s.wasHolding && !state.HoldsRequests {
 		s.searchLead = adjustEstimate(s.searchLead, untilEnd < 0, 16, batchWindow)
@@ -76,8 +81,10 @@ func (s *PollSchedule) PlanPoll(now time.Time, previous Poll, state PollState) (
 	case delay > 0 && state.LongestWait+delay <= maxRoundWait:
 		// No batch of an earlier window is unanswered. Signals arrive then too, also for a gateway that has sent no batch.
 		s.testsOffset = awaitsReplies
-	case awaitsReplies:
+	case awaitsReplies && state.IsInSlowLane:
 		delay = 2 * retryDelay
+	case awaitsReplies:
+		delay = retryDelay
 	default:
 		delay = untilPollAll
 	}

@@ -25,9 +25,10 @@ func TestPollsFollowWhatTheGatewayAwaits(t *testing.T) {
 	}{
 		{PollState{HoldsRequests: true}, PollBrokers, -4 * time.Millisecond},
 		{PollState{LongestWait: time.Millisecond}, PollBrokers, testWindow / 3},
-		{PollState{LongestWait: time.Millisecond}, PollBrokers, testWindow/3 + 4*time.Millisecond},
+		{PollState{LongestWait: time.Millisecond}, PollBrokers, testWindow/3 + 2*time.Millisecond},
 		{PollState{}, PollAll, testWindow - maxWriteLead},
-		{PollState{LongestWait: testWindow}, PollBrokers, testWindow - 2*time.Millisecond},
+		{PollState{LongestWait: testWindow}, PollBrokers, testWindow - 4*time.Millisecond},
+		{PollState{LongestWait: testWindow, IsInSlowLane: true}, PollBrokers, testWindow},
 	} {
 		var delay time.Duration
 		poll, delay = planTestPoll(&schedule, now, poll, step.state)
@@ -93,7 +94,7 @@ func TestViewersAreReadEarlyEnoughForASlowSearch(t *testing.T) {
 
 func TestLongestLeadCausesNoFurtherRound(t *testing.T) {
 	schedule, poll, now := NewPollSchedule(testWindow), PollAll, testWindowEnd.Add(-maxWriteLead)
-	broker := NewBrokerPacer(testWindow)
+	broker := NewRoundSchedule(testWindow)
 	for range 1000 {
 		if broker.RecordRequests(now, 1000); poll == PollAll && broker.FindDelay(now) < FindAlignedDelay(now, testWindow) {
 			t.Fatalf("with a searchLead of %v, a round starts before the window ends", schedule.searchLead)
@@ -109,17 +110,20 @@ func TestSlackEndsBeforeTheRound(t *testing.T) {
 	pacer := NewRouterPacer(testWindow)
 	testutil.RequireEqual(t, "slack under light load", pacer.FindSlack(testWindowEnd), 0)
 	pacer.RecordRequests(testWindowEnd.Add(-testWindow), 100_000)
-	for offset, expected := range map[time.Duration]time.Duration{-30: 0, -25: 28, -6: 9, 2: 1, 3: 0} {
+	for offset, expected := range map[time.Duration]time.Duration{-30: 0, -25: 25, -6: 6, -1: 1, 0: 0, 2: 0} {
 		testutil.RequireEqual(t, "slack", pacer.FindSlack(testWindowEnd.Add(offset*time.Millisecond)), expected*time.Millisecond)
 	}
 }
 
 func TestEachLaneReadsViewersAtItsOwnInterval(t *testing.T) {
-	const period, periodCount = SlowWindowCount * testWindow, 100
+	const periodCount = 100
 	for divisor, expectedPhaseCount := range map[int]int{1: 1, 2: 4, MaxWindowDivisor: 8} {
 		usedOffsets := map[time.Duration]bool{}
-		for phase := range SlowWindowCount * divisor {
-			for isInSlowLane, expectedCount := range map[bool]int{true: periodCount, false: periodCount * SlowWindowCount * divisor} {
+		windows := Windows{BatchWindow: testWindow, Divisor: divisor}
+		period := windows.GetSlowPeriod()
+		windowCount := int(period / windows.GetLength())
+		for phase := range windowCount {
+			for isInSlowLane, expectedCount := range map[bool]int{true: periodCount, false: periodCount * windowCount} {
 				state := PollState{Windows: Windows{testWindow, divisor, phase}, IsInSlowLane: isInSlowLane, LongestWait: time.Millisecond}
 				schedule, poll, count := NewPollSchedule(testWindow), PollAll, 0
 				for now := testWindowEnd.Add(-period); now.Before(testWindowEnd.Add(periodCount * period)); {

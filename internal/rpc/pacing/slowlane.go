@@ -2,8 +2,22 @@ package pacing
 
 import "time"
 
-// SlowWindowCount is the number of batch windows in a period of the slow lane.
-const SlowWindowCount = 2
+const (
+	// SlowWindowCount is the most batch windows in a period of the slow lane.
+	SlowWindowCount = 4
+	// A round trip of 40 ms, a round and maxSlowPeriod together stay below the 250 ms that a request
+	// may take. A cluster that divides its window has slower rounds and a smaller share of fixed costs.
+	maxSlowPeriod, maxDividedSlowPeriod = 150 * time.Millisecond, 100 * time.Millisecond
+)
+
+// GetSlowPeriod returns the period of the SlowLane, which is a whole number of windows.
+func (w Windows) GetSlowPeriod() time.Duration {
+	limit := maxSlowPeriod
+	if w.Divisor > 1 {
+		limit = maxDividedSlowPeriod
+	}
+	return min(SlowWindowCount*w.BatchWindow, limit).Truncate(w.GetLength())
+}
 
 // SlowLane times the requests that no joiner waits for. They leave once in each period,
 // which divides their fixed costs. The zero value is always due. It is not safe for

@@ -68,7 +68,7 @@ func (b *batch) hasCapacity(size int) bool {
 }
 
 func (b *batch) add(account payword.AccountID, message protocol.RawMessage, to recipient) {
-	to.requestID, b.urgent = message.RequestID(), b.urgent || isUrgent(message)
+	to.requestID, b.urgent = message.RequestID(), b.urgent || wire.IsUrgent(message)
 	b.packet = append(append(b.packet, account[:]...), message...)
 	b.recipients = append(b.recipients, to)
 	if wire.IsPeriodic(message.Type()) {

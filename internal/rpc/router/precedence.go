@@ -32,7 +32,7 @@ func newPrecedenceTable() *precedenceTable {
 
 // grantPrecedence reports whether message may pass held requests, and if so charges account.
 func (t *precedenceTable) grantPrecedence(account payword.AccountID, message protocol.RawMessage) bool {
-	if !isUrgent(message) || len(message) > maxPrecedenceBytes {
+	if !wire.IsUrgent(message) || len(message) > maxPrecedenceBytes {
 		return false
 	}
 	now := time.Since(t.startTime)
@@ -46,11 +46,4 @@ func (t *precedenceTable) grantPrecedence(account payword.AccountID, message pro
 	}
 	t.buckets[account] = bucket
 	return true
-}
-
-func isUrgent(message protocol.RawMessage) bool {
-	// protocol.Open.Urgent follows the session, the sequence and UseCash.
-	const urgentOffset = 17
-	body, isOpen := message.Body(), message.Type() == protocol.TypeOpen || message.Type() == wire.TypeOpenAssigned
-	return message.Type() == protocol.TypeStartSession || isOpen && len(body) > urgentOffset && body[urgentOffset] != 0
 }

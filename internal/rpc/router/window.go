@@ -68,7 +68,7 @@ func (r *Router) FlushWith(options FlushOptions) {
 	}
 	delay, slack := r.pacer.FindDelay(now), r.pacer.FindSlack(now)
 	isUrgent := slices.ContainsFunc(r.shards, func(s shardState) bool { return s.hasUrgentRequest() })
-	isLateUrgent := isUrgent && (slack > 0 && slack < 2*r.pacer.Tolerance || now.Before(r.lateSearchDeadline))
+	isLateUrgent := isUrgent && (r.pacer.IsNearWindowEnd(now) || now.Before(r.lateSearchDeadline))
 	if window := r.pacer.Interval; options.EndsWindow && options.AwaitsSearch {
 		r.lateSearchDeadline = now.Add(pacing.FindAlignedDelay(now.Add(window/2), window))
 	}

@@ -43,9 +43,9 @@ func TestDueRequestsWaitForASearchOnlyWithinTheirWindow(t *testing.T) {
 
 		// No further flush follows this search.
 		searchAt(-6*time.Millisecond, 3)
-		f.expectReply(3, protocol.CodeOK, 9*time.Millisecond)
+		f.expectReply(3, protocol.CodeOK, 6*time.Millisecond)
 
-		// The open that follows it leaves for the round in the middle of the window.
+		// The open that follows it leaves at once, and starts a round of its own.
 		time.Sleep(10 * time.Millisecond)
 		testutil.RequireEqual(f, "refusal", f.submitUrgentOpen(7), nil)
 		f.router.Flush()
@@ -67,7 +67,7 @@ func TestDueRequestsWaitForASearchOnlyWithinTheirWindow(t *testing.T) {
 }
 
 func TestOnlyUrgentRequestsLeaveWithinAPeriodOfTheSlowLane(t *testing.T) {
-	const window, lead = 50 * time.Millisecond, 6 * time.Millisecond
+	const window, lead = 75 * time.Millisecond, 6 * time.Millisecond // A period has two such windows.
 	handler := new(fakeTrackerHandler)
 	runWithRouter(t, Options{Trackers: handler, Window: window, UsesSlowLane: true}, func(f *fixture) {
 		trackers, _ := handler.readAfter(0)
