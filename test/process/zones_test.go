@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -20,6 +21,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/gateway/trackerclient"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
 	"github.com/novellastream/chunkpay/internal/rpc/router"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // startInZones starts one broker for each of zones.
@@ -35,8 +37,14 @@ func startInZones(t *testing.T, rebuildDelay time.Duration, zones ...string) *ha
 
 // trackerObserver selects trackers as a gateway does.
 type trackerObserver struct {
+	// Audience is nil. Without viewers, the client calls only ListMemberships.
+	trackerclient.Audience
 	mutex  sync.Mutex
 	client trackerclient.Client
+}
+
+func (*trackerObserver) ListMemberships(int, int) iter.Seq2[protocol.PeerID, *trackerclient.Membership] {
+	return func(func(protocol.PeerID, *trackerclient.Membership) bool) {}
 }
 
 func (o *trackerObserver) AddTracker(tracker router.Tracker) {
@@ -64,7 +72,8 @@ func (o *trackerObserver) listPreferredIDs() (ids []uint16) {
 }
 
 func (h *harness) observeTrackers() *trackerObserver {
-	observer, network := &trackerObserver{client: trackerclient.New()}, testutil.Must(mtls.LoadNetwork(h.Config, cluster.Gateway(1)))
+	observer, network := new(trackerObserver), testutil.Must(mtls.LoadNetwork(h.Config, cluster.Gateway(1)))
+	observer.client = trackerclient.New(observer)
 	h.t.Cleanup(router.Connect(h.Config, network, router.Options{Trackers: observer}).Close)
 	return observer
 }

@@ -73,7 +73,8 @@ func (p *planner) recordSample(g *Session, sample *wire.SwarmSample) {
 	}
 }
 
-// sendPlans sends all plans to a gateway that has just registered.
+// sendPlans sends all plans to a gateway. It is repeated, since a gateway ignores a plan while it assigns the title
+// to another tracker.
 func (p *planner) sendPlans(g *Session) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -98,7 +99,8 @@ func (p *planner) reviewPlans(fullSwarms []wire.SwarmKey, maxPartitionSize int, 
 				gateway.output.sendNotice(&planned.plan)
 			}
 		}
-		if planned.plan.PartitionCount == 0 {
+		// A sample that was in transit at the end of a plan must not revive it.
+		if planned.plan.PartitionCount == 0 && len(planned.samples) == 0 {
 			delete(p.swarms, key)
 		}
 	}
@@ -122,7 +124,7 @@ func (s *plannedSwarm) reviewPlan(maxPartitionSize int, isFull bool) bool {
 	fitted := buildPlan(&s.plan, networkSizes, maxPartitionSize, true)
 	if isFull {
 		// Gateways send no samples before they have a plan, and those of release 0.5.0 never do.
-		fitted.PartitionCount = max(fitted.PartitionCount, 1)
+		next.PartitionCount, fitted.PartitionCount = max(next.PartitionCount, 1), max(fitted.PartitionCount, 1)
 	}
 	s.oversizedSweeps++
 	if fitted.Equal(&next) || s.oversizedSweeps >= mergeSweeps {
@@ -174,9 +176,8 @@ func buildPlan(current *wire.SwarmPlan, networkSizes map[uint32]int, maxPartitio
 // fitPartitionCount doubles count while a partition would have more than maxSize of memberCount. If canShrink, it halves
 // count, down to 0, while one would have less than 3/8 of maxSize. The gap keeps a steady swarm from moving back and forth.
 func fitPartitionCount(count uint8, memberCount, maxSize int, canShrink bool) uint8 {
-	count = max(count, 1)
-	for memberCount > int(count)*maxSize && count < wire.MaxPartitionCount {
-		count *= 2
+	for memberCount > int(max(count, 1))*maxSize && count < wire.MaxPartitionCount {
+		count = 2 * max(count, 1)
 	}
 	for canShrink && memberCount < int(count)*maxSize*3/8 {
 		count /= 2

@@ -73,6 +73,9 @@ func (s *Service) Run(ctx context.Context) {
 			if session.silentSweeps.Add(1) > maxSilentSweeps {
 				session.output.closeConnection(errors.New("the gateway is silent"))
 			}
+			if phase == 0 {
+				s.planner.sendPlans(session)
+			}
 			session.reviewBacklog()
 			session.refreshMembers(phase)
 		}

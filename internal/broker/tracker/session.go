@@ -45,6 +45,8 @@ type Session struct {
 	// isEnded is true once the connection is closed or replaced. Its remaining items are dropped.
 	isEnded bool
 	cursor  partitionCursor
+	// spareMember is the last one that was removed, or nil. A joiner's first membership ends with its search.
+	spareMember *Member
 	// lastTitle is that of the last member. In a surge, it is likely to be that of the next.
 	lastTitle string
 	// candidates, outcomes and scratch are reused between items.
@@ -133,15 +135,20 @@ func (g *Session) addMember(peer protocol.PeerID, partition uint8) *Member {
 		s.slotCount.Add(int64(addedSlotCount))
 	}
 	s.memberCount.Add(1)
-	g.members[slot] = &Member{Peer: peer, session: g, partition: partition}
-	return g.members[slot]
+	member := g.spareMember
+	if member == nil {
+		member = new(Member)
+	}
+	*member = Member{Peer: peer, session: g, partition: partition}
+	g.members[slot], g.spareMember = member, nil
+	return member
 }
 
 func (g *Session) removeMember(slot int) {
 	if member := g.findMember(slot); member != nil {
 		tracker, _ := g.cursor.lock(member.partition)
 		tracker.Remove(member)
-		g.members[slot] = nil
+		g.members[slot], g.spareMember = nil, member
 		g.service.memberCount.Add(-1)
 	}
 }

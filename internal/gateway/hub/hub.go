@@ -106,7 +106,8 @@ func New(options Options) *Hub {
 	if options.ReadClock == nil {
 		options.ReadClock = time.Now
 	}
-	h := &Hub{Options: options, startTime: time.Now(), Accounts: budget.NewTable(options.Settings), viewers: viewerTable{route: drawRoute()}, trackers: trackerclient.New()}
+	h := &Hub{Options: options, startTime: time.Now(), Accounts: budget.NewTable(options.Settings), viewers: viewerTable{route: drawRoute()}}
+	h.trackers = trackerclient.New(trackedAudience{h})
 	h.access = accessPolicy{hub: h, localities: new(locality.Table), frozenLists: make(map[uint16][]payword.AccountID)}
 	h.joins = joinTable{hub: h, byRequestID: make(map[uint32]*join)}
 	h.releases = releaser{hub: h, releasedOpens: make(map[requestKey][]protocol.PeerID)}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/gateway/gatewaytest"
+	"github.com/novellastream/chunkpay/internal/gateway/trackerclient"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -88,10 +89,10 @@ func TestRetiredOpenForPeersIsRefusedAfterASeedRequest(t *testing.T) {
 
 func TestJoinSurvivesTheLossOfItsTracker(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {
-		// The only uploader follows more viewers than move within earlyResyncDuration.
+		// The only uploader follows more viewers than move within trackerclient.EarlyResyncDuration.
 		other, downloader := f.fleet.addGateway(), gatewaytest.NewAnnounce("finale")
 		downloader.SpareKbps = 0
-		for index := range 8 * minResyncStepSize {
+		for index := range 16 * trackerclient.MinResyncStepSize {
 			other.joinSwarm(fmt.Sprint("downloader-", index)).send(downloader)
 		}
 		ahead := gatewaytest.NewAnnounce("finale")
@@ -106,7 +107,7 @@ func TestJoinSurvivesTheLossOfItsTracker(t *testing.T) {
 		f.fleet.closeChannels(func(c *fakeChannel) bool { return c == lost })
 		alice.expectNothing()
 		f.fleet.stopTracker(lost.brokerID)
-		time.Sleep(resyncStepInterval)
+		time.Sleep(trackerclient.ResyncStepInterval)
 		f.fleet.deliverItems()
 		f.answerSubmissions(f.grantJoin(1))
 		alice.expectJoined(1, 1, false)
@@ -119,9 +120,9 @@ func TestFirstSearchOfAMovedTitleEndsWithoutUploaders(t *testing.T) {
 		alice := f.joinSwarm("alice")
 		f.fleet.stopTracker(alice.viewer.membership.Tracker.BrokerID())
 		alice.send(newJoin())
-		for range earlyResyncDuration / resyncStepInterval {
+		for range trackerclient.EarlyResyncDuration / trackerclient.ResyncStepInterval {
 			testutil.RequireEqual(t, "submissions", len(f.submissions), 0)
-			time.Sleep(resyncStepInterval)
+			time.Sleep(trackerclient.ResyncStepInterval)
 			f.fleet.deliverItems()
 		}
 		f.answerSubmissions(f.grantJoin(0))

@@ -11,10 +11,7 @@ import (
 )
 
 // searcher passes searches to trackers, and their replies to viewers.
-type searcher struct {
-	hub               *Hub
-	lastTrackerChange trackerChange
-}
+type searcher struct{ hub *Hub }
 
 func (s *searcher) handleFindPeers(v *viewer, message protocol.RawMessage) *protocol.Error {
 	var request protocol.FindPeers
@@ -80,26 +77,20 @@ func (s *searcher) deliverTrackerReply(v *viewer, message protocol.RawMessage) {
 	s.hub.outbox.commitOutput(v, append(s.hub.outbox.beginOutput(v), message...))
 }
 
-// postponeFirstSearch reports whether reply gives a joiner no payee while its title is still
-// moving to tracker. It then repeats the search after the next step, whereas the viewer
+// postponeFirstSearch reports whether reply gives a joiner no payee while its swarm is still
+// moving to its tracker. It then repeats the search after the next step, whereas the viewer
 // would do so only seconds later.
-func (s *searcher) postponeFirstSearch(v *viewer, tracker *trackerclient.Link, search trackerclient.Request, reply protocol.RawMessage) bool {
-	change := s.lastTrackerChange
-	if findJoin(search) == nil || s.hub.now >= change.searchableAt {
+func (s *searcher) postponeFirstSearch(v *viewer, search trackerclient.Request, reply protocol.RawMessage) bool {
+	if findJoin(search) == nil || !s.hub.trackers.IsMoving(&v.membership, v.peer) {
 		return false
 	}
 	var peers protocol.Peers
 	if reply.Decode(&peers) != nil || slices.ContainsFunc(peers.Candidates, holdsNext) {
 		return false
 	}
-	title := []byte(v.membership.Announce.Title)
-	hasLowerScore := trackerclient.ComputeScore(title, change.brokerID) < trackerclient.ComputeScore(title, tracker.BrokerID())
-	if hasLowerScore && change.rank == tracker.Rank() {
-		return false // The title has not moved.
-	}
 	// The search stays pending, which limits the timers of one viewer.
 	v.pendingCount++
-	time.AfterFunc(resyncStepInterval, func() {
+	time.AfterFunc(trackerclient.ResyncStepInterval, func() {
 		s.hub.Update(func() {
 			if v := s.hub.viewers.findViewer(search.Peer); v != nil {
 				v.pendingCount--

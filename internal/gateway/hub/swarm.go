@@ -111,8 +111,10 @@ func (r *swarmRegistrar) syncMember(v *viewer) {
 }
 
 func (r *swarmRegistrar) sendMember(v *viewer) {
-	if m := &v.membership; r.hub.trackers.AssignTracker(m, v.peer) {
-		m.Unlisted, m.Locality = r.mustUnlist(v), v.locality.Locality
+	m := &v.membership
+	m.Locality = v.locality.Locality
+	if r.hub.trackers.AssignTracker(m, v.peer) {
+		m.Unlisted = r.mustUnlist(v)
 		r.hub.trackers.SendMembership(m, v.peer, v.account.ID, r.hub.now)
 	}
 }

@@ -11,17 +11,13 @@ import (
 
 // AddTracker implements router.TrackerHandler. It takes the mutex.
 func (h *Hub) AddTracker(tracker router.Tracker) {
-	h.Update(func() {
-		h.trackers.AddLink(tracker, h.viewers.route)
-		h.swarms.startResync(tracker)
-	})
+	h.Update(func() { h.trackers.AddLink(tracker, h.viewers.route) })
 }
 
 // RemoveTracker implements router.TrackerHandler. It takes the mutex.
 func (h *Hub) RemoveTracker(tracker router.Tracker) {
 	h.Update(func() {
 		link := h.trackers.RemoveLink(tracker)
-		h.swarms.startResync(tracker)
 		for link.HasRequests() {
 			switch v, request := h.searches.completeRequest(link); {
 			case v == nil:
@@ -57,6 +53,8 @@ func (h *Hub) handleItem(link *trackerclient.Link, peer protocol.PeerID, message
 			return fmt.Errorf("signal from the tracker of broker %d: %w", link.BrokerID(), err)
 		}
 		h.signals.deliverSignal(link, peer, &relay)
+	case trackerclient.IsNotice(message):
+		return h.trackers.HandleNotice(link, message)
 	case message.Type() == wire.TypeFrozenPage:
 		if h.ReceiveFrozenPage != nil {
 			return h.ReceiveFrozenPage(message)
@@ -69,7 +67,7 @@ func (h *Hub) handleItem(link *trackerclient.Link, peer protocol.PeerID, message
 		// The request was refused or repeated while the tracker was unavailable.
 	default:
 		switch v, request := h.searches.completeRequest(link); {
-		case v == nil || h.searches.continueSeedSearch(v, findSeedSearch(request), message) || h.searches.postponeFirstSearch(v, link, request, message):
+		case v == nil || h.searches.continueSeedSearch(v, findSeedSearch(request), message) || h.searches.postponeFirstSearch(v, request, message):
 		case findJoin(request) != nil:
 			h.joins.handleJoinCandidates(v, findJoin(request), message)
 		default:

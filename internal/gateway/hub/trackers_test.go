@@ -7,6 +7,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/gateway/gatewaytest"
+	"github.com/novellastream/chunkpay/internal/gateway/trackerclient"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -48,7 +49,7 @@ func TestTitleChangeMovesOnlyTheMembership(t *testing.T) {
 
 func TestGatewaysRepeatAnnouncementsWhenATrackerStopsOrReturns(t *testing.T) {
 	runHubTest(t, func(t *testing.T, f *hubFixture) {
-		const uploaderCount = 8 * minResyncStepSize
+		const uploaderCount = 16 * trackerclient.MinResyncStepSize
 		for index := range uploaderCount {
 			f.joinSwarm(fmt.Sprint("uploader-", index))
 		}
@@ -57,7 +58,7 @@ func TestGatewaysRepeatAnnouncementsWhenATrackerStopsOrReturns(t *testing.T) {
 		brokerID := joiner.viewer.membership.Tracker.BrokerID()
 		for _, change := range []func(uint16){f.fleet.stopTracker, f.fleet.startTracker} {
 			change(brokerID)
-			time.Sleep(resyncStepCount * resyncStepInterval)
+			time.Sleep(time.Second)
 			testutil.RequireEqual(t, "uploaders", f.fleet.readGauge("uploaders"), uploaderCount+1)
 			var peers protocol.Peers
 			joiner.send(&protocol.FindPeers{Count: 1})

@@ -1,10 +1,11 @@
 // Package trackerclient is a gateway's end of the tracker protocol. It selects the tracker of a
-// title, keeps memberships there, and matches replies to requests. It is not safe for concurrent use.
+// viewer, keeps memberships there, and matches replies to requests. It is not safe for concurrent use.
 package trackerclient
 
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -19,8 +20,14 @@ type Client struct {
 	Links []*Link
 	// Preferred holds the Links of the lowest rank, which have all titles. Callers must not modify it.
 	Preferred []*Link
-	// epoch increases when Links changes.
-	epoch uint32
+	// previousPreferred was Preferred until linksChangedAt.
+	previousPreferred []*Link
+	linksChangedAt    time.Time
+	splits            map[wire.SwarmKey]*split
+	// epoch increases when Links or a plan changes.
+	epoch    uint32
+	audience Audience
+	resync   resync
 	// instance tells this process from another that has drawn the same route.
 	instance uint64
 	// scratch is reused between items.
@@ -28,15 +35,14 @@ type Client struct {
 }
 
 // New returns a client without trackers.
-func New() Client { return Client{instance: rand.Uint64()} }
-
-// GetEpoch returns a counter that increases when Links changes.
-func (c *Client) GetEpoch() uint32 { return c.epoch }
+func New(audience Audience) Client {
+	return Client{audience: audience, instance: rand.Uint64(), splits: make(map[wire.SwarmKey]*split)}
+}
 
 // AddLink makes tracker available, and registers route with it.
 func (c *Client) AddLink(tracker router.Tracker, route wire.Route) {
-	c.setLinks(append(c.Links, &Link{Tracker: tracker}))
 	c.RegisterRoute(tracker, route)
+	c.setLinks(append(c.Links, &Link{Tracker: tracker}))
 }
 
 // RegisterRoute asks tracker for the signals to the peer IDs of route.
@@ -53,7 +59,7 @@ func (c *Client) RemoveLink(tracker router.Tracker) *Link {
 }
 
 func (c *Client) setLinks(links []*Link) {
-	c.epoch++
+	c.previousPreferred, c.linksChangedAt = c.Preferred, time.Now()
 	c.Links, c.Preferred = links, nil
 	for _, link := range links {
 		if len(c.Preferred) == 0 || link.Rank() < c.Preferred[0].Rank() {
@@ -62,6 +68,8 @@ func (c *Client) setLinks(links []*Link) {
 			c.Preferred = append(c.Preferred, link)
 		}
 	}
+	c.handOverPlans()
+	c.startResync()
 }
 
 // FindLink returns the link of tracker, which must be available.
@@ -69,18 +77,20 @@ func (c *Client) FindLink(tracker router.Tracker) *Link {
 	return c.Links[slices.IndexFunc(c.Links, func(link *Link) bool { return link.Tracker == tracker })]
 }
 
-// ComputeScore must return the same value in every release.
-func ComputeScore(key []byte, brokerID uint16) uint64 {
+// computeScore must return the same value in every release.
+func computeScore(key []byte, brokerID uint16) uint64 {
 	return xxh3.HashSeed(key, uint64(brokerID))
 }
 
 // SelectTracker returns the tracker of key by rendezvous hashing over Preferred, or nil if none is
 // available. Gateways that reach the same brokers agree, and the loss of a broker moves
 // only its own keys.
-func (c *Client) SelectTracker(key []byte) (selected *Link) {
+func (c *Client) SelectTracker(key []byte) *Link { return selectAmong(c.Preferred, key) }
+
+func selectAmong(links []*Link, key []byte) (selected *Link) {
 	var bestScore uint64
-	for _, candidate := range c.Preferred {
-		if score := ComputeScore(key, candidate.BrokerID()); selected == nil || score > bestScore {
+	for _, candidate := range links {
+		if score := computeScore(key, candidate.BrokerID()); selected == nil || score > bestScore {
 			selected, bestScore = candidate, score
 		}
 	}
@@ -89,8 +99,7 @@ func (c *Client) SelectTracker(key []byte) (selected *Link) {
 
 // SelectTitleTracker is SelectTracker for a title.
 func (c *Client) SelectTitleTracker(title string) *Link {
-	c.scratch = append(c.scratch[:0], title...)
-	return c.SelectTracker(c.scratch)
+	return c.selectPartitionTracker(c.Preferred, title, 0)
 }
 
 // SendRelay passes a signal for receiver to tracker.

@@ -17,10 +17,12 @@ type fakeTracker struct {
 	brokerID uint16
 	rank     uint8
 	lastType protocol.Type
+	// isReleased makes it the tracker of release 0.5.0.
+	isReleased bool
 }
 
 func (f *fakeTracker) BrokerID() uint16        { return f.brokerID }
-func (f *fakeTracker) AcceptsExtensions() bool { return true }
+func (f *fakeTracker) AcceptsExtensions() bool { return !f.isReleased }
 
 func (f *fakeTracker) Rank() uint8       { return f.rank }
 func (f *fakeTracker) IsCongested() bool { return false }
@@ -31,7 +33,7 @@ func (f *fakeTracker) Send(item []byte, _ bool) {
 }
 
 func TestNewTrackerTakesOnlyItsOwnTitlesAndReturnsThem(t *testing.T) {
-	client, first, second := New(), &fakeTracker{brokerID: 1}, &fakeTracker{brokerID: 2}
+	client, first, second := newAudience(0).client, &fakeTracker{brokerID: 1}, &fakeTracker{brokerID: 2}
 	client.AddLink(first, 0)
 	movedCount := 0
 	for number := range 100 {
@@ -55,7 +57,7 @@ func TestNewTrackerTakesOnlyItsOwnTitlesAndReturnsThem(t *testing.T) {
 }
 
 func TestTitlesUseOnlyTheAvailableTrackersOfTheLowestRank(t *testing.T) {
-	client := New()
+	client := newAudience(0).client
 	trackers := []*fakeTracker{{brokerID: 1, rank: 2}, {brokerID: 2}, {brokerID: 3, rank: 1}, {brokerID: 4}}
 	for _, tracker := range trackers {
 		client.AddLink(tracker, 0)

@@ -21,23 +21,26 @@ type Membership struct {
 	Changed bool
 	// Unlisted is true if tracker was told not to introduce the viewer.
 	Unlisted bool
-	Locality protocol.Locality
+	// partition is the one that Tracker has the viewer in.
+	partition uint8
+	Locality  protocol.Locality
 	// Announce has an empty title outside a swarm.
 	Announce protocol.Announce
 }
 
-// AssignTracker moves the membership m of peer to the tracker of its title, and reports whether
-// SendMembership is due.
+// AssignTracker moves the membership m of peer to the tracker of its partition, and reports whether
+// SendMembership is due. m.Locality must be current.
 func (c *Client) AssignTracker(m *Membership, peer protocol.PeerID) bool {
 	if m.Announce.Title == "" {
 		return false
 	}
-	if m.Tracker == nil || m.trackerEpoch != c.epoch {
-		if selected := c.SelectTitleTracker(m.Announce.Title); selected != m.Tracker {
+	if partition := c.findPartition(m, peer); m.Tracker == nil || m.trackerEpoch != c.epoch || partition != m.partition {
+		if selected := c.selectPartitionTracker(c.Preferred, m.Announce.Title, partition); selected != m.Tracker {
 			c.LeaveTracker(m, peer)
 			m.Tracker, m.Changed = selected, true
 		}
-		m.trackerEpoch = c.epoch
+		m.Changed = m.Changed || partition != m.partition
+		m.trackerEpoch, m.partition = c.epoch, partition
 	}
 	return m.Changed && m.Tracker != nil
 }
@@ -45,7 +48,7 @@ func (c *Client) AssignTracker(m *Membership, peer protocol.PeerID) bool {
 // SendMembership sends m to its tracker. now is on the clock of m.AnnouncedAt.
 func (c *Client) SendMembership(m *Membership, peer protocol.PeerID, account payword.AccountID, now time.Duration) {
 	state := wire.Member{Account: account, Announce: m.Announce, AgeMillis: uint32((now - m.AnnouncedAt).Milliseconds()), OriginKiB: m.OriginKiB}
-	state.Locality = m.Locality
+	state.Locality, state.Partition = m.Locality, m.partition
 	m.Changed, m.OriginKiB = false, 0
 	// A tracker of release 0.5.0 would introduce the uploader to other networks, whose offers it declines.
 	if m.Unlisted || m.Locality.Policy == protocol.PolicyRequire && !m.Tracker.AcceptsExtensions() {

@@ -12,6 +12,8 @@ type Link struct {
 	router.Tracker
 	// Removed is true once the tracker has become unavailable. If it returns, it has a new link.
 	Removed bool
+	// isBacklogged is that of the last wire.Backlog.
+	isBacklogged bool
 	// requests holds the unanswered requests, oldest first.
 	requests []Request
 }
