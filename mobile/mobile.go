@@ -45,6 +45,8 @@ var platforms = map[string]protocol.Platform{"android": protocol.PlatformAndroid
 type Config struct {
 	// GatewayURL is the https URL of the service.
 	GatewayURL string
+	// GatewayKey is as `chunkpay gateway-key` prints it, or empty. It saves a new connection a round trip.
+	GatewayKey string
 	// CertificateAuthority is the PEM certificate of a private authority, or empty for the system's.
 	CertificateAuthority string
 	// PublisherKey is as `chunkpay publish --json` prints it. Separate several with commas.
@@ -140,6 +142,9 @@ func Start(config *Config, login Login) (*Session, error) {
 		return nil, err
 	}
 	if s.clientConfig, err = watch.NewClientConfig(config.GatewayURL, []byte(config.CertificateAuthority)); err != nil {
+		return nil, err
+	}
+	if s.clientConfig.GatewayKey, err = protocol.ParseGatewayKey(config.GatewayKey); err != nil {
 		return nil, err
 	}
 	s.clientConfig.Login, s.clientConfig.UseCash, s.clientConfig.Logger = adaptLogin(login), config.UseCash, slog.Default()

@@ -36,7 +36,8 @@ const maxMonthlyUploadGB = 1_000_000_000
 
 type watchFlags struct {
 	account, loginToken, loginTokenPath, listen string
-	gatewayURL, authorityPath, publisherKeys    string
+	gatewayURL, gatewayKey                      string
+	authorityPath, publisherKeys                string
 	titleURL, entitlement, entitlementCarrier   string
 	stitching                                   watch.Stitching
 	uploadMbit, monthlyUploadGB                 float64
@@ -71,6 +72,7 @@ func (f *watchFlags) addPeerFlags(command *cobra.Command) {
 	set.StringVar(&f.loginToken, "login-token", "", "the account's login token (default: signed with the cluster's login key)")
 	set.StringVar(&f.loginTokenPath, "login-token-file", "", "`file` with the login token, which is read again when the token expires")
 	set.StringVar(&f.gatewayURL, "gateway-url", "", "https URL of the service; with it, --dir needs no cluster and holds only the wallet and the cache")
+	set.StringVar(&f.gatewayKey, "gateway-key", "", "the key that gateway-key prints, which saves a round trip (default: the cluster's)")
 	set.StringVar(&f.authorityPath, "ca-file", "", "PEM `file` of the certificate authority of --gateway-url (default: the system's)")
 	set.StringVar(&f.publisherKeys, "publisher-key", "", "the key that publish --json prints (default: the cluster's)")
 	set.Float64Var(&f.uploadMbit, "upload-mbit", 20, "upload cap in Mbit/s, below which the rate follows the link; 0 switches uploading off")
@@ -127,6 +129,11 @@ func (f *watchFlags) buildOptions(command *cobra.Command, name string) (options 
 	gatewayAddresses, err := configureService(command, &options)
 	if err != nil {
 		return options, err
+	}
+	if f.gatewayKey != "" {
+		if options.Peer.Client.GatewayKey, err = protocol.ParseGatewayKey(f.gatewayKey); err != nil {
+			return options, err
+		}
 	}
 	f.accountDirectory = accountDirectory
 	watch.StoreUploadCount(options.Peer.Uplink, getDirectory(command), slog.Default())

@@ -10,6 +10,7 @@ import (
 	"crypto/tls"
 	"flag"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"os/exec"
@@ -100,12 +101,15 @@ type daemon struct {
 	*os.Process
 	exited chan struct{}
 	err    error
+	// log is the standard error, and may be read once the process has exited.
+	log strings.Builder
 }
 
 func startDaemon(t *testing.T, command *exec.Cmd) *daemon {
-	command.Stderr = t.Output()
+	d := &daemon{exited: make(chan struct{})}
+	command.Stderr = io.MultiWriter(t.Output(), &d.log)
 	testutil.RequireNoError(t, command.Start())
-	d := &daemon{Process: command.Process, exited: make(chan struct{})}
+	d.Process = command.Process
 	go func() {
 		d.err = command.Wait()
 		close(d.exited)

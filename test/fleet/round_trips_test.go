@@ -98,6 +98,10 @@ func (p *pool) issueFundedToken() (subject, token string) {
 // startJoiner starts a viewer whose first frame has a Join. The context ends with its first commitment.
 func (p *pool) startJoiner(address string, gatewayKey []byte) (*client.Client, context.Context) {
 	_, token := p.issueFundedToken()
+	return p.startJoinerWith(token, address, gatewayKey)
+}
+
+func (p *pool) startJoinerWith(token, address string, gatewayKey []byte) (*client.Client, context.Context) {
 	committed, reportCommitment := context.WithCancel(context.Background())
 	isPrepared := make(chan struct{})
 	viewer := testutil.Must(client.New(client.Config{

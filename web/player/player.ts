@@ -22,6 +22,7 @@ interface Title {
 
 interface Catalog {
   publisher_key: string;
+  gateway_key: string;
   titles: Title[];
 }
 
@@ -79,6 +80,7 @@ async function startPage(): Promise<void> {
     login: fetchLoginToken,
     // Browsers do not trust a local cluster's certificate, so the origin forwards to its gateways.
     gatewayUrl: "/player",
+    gatewayKey: catalog.gateway_key,
     formatSocketUrl: () => `ws://${location.host}/player/v1/connect`,
   };
   // The titles after the chosen one stand for its next episodes.

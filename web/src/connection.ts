@@ -144,7 +144,7 @@ export class Connection {
     this.#wallet = await this.#loadWallet(options.account);
     // A browser takes the upgrade request's header before it connects, so the Join must be known by then.
     const dialAllowed = loginSealer && hasUser ? this.#waitForSession() : undefined;
-    const swarm: CoreSwarm & { loginSealer: LoginSealer | undefined } = {
+    const swarm: CoreSwarm = {
       ...this.#swarm,
       loginSealer,
       login: async () => (await Promise.all([this.#fetchLoginToken(), dialAllowed]))[0],

@@ -1,6 +1,7 @@
 // The interface of the WebAssembly module, which web/wasm implements.
 import type { Bytes } from "./crypto.js";
 import { convertError } from "./errors.js";
+import type { LoginSealer } from "./login-seal.js";
 import type { Balance, Order, Quote, SeederStatistics, Settings, Spent, Statistics } from "./types.js";
 
 export interface Core {
@@ -55,6 +56,8 @@ export interface CoreSwarm {
   /** Returns the header Date of a gateway in Unix milliseconds, or NaN if it is hidden. A cache may make it early. */
   fetchServerTime(): Promise<number>;
   login(): Promise<string>;
+  /** Without it, the login follows the WebSocket upgrade. */
+  loginSealer?: LoginSealer | undefined;
   /** Must not throw. */
   formatSocketUrl(address: string): string;
   /** Must not throw. */

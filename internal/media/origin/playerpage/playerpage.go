@@ -50,6 +50,7 @@ type server struct {
 	cluster      *config.Cluster
 	directory    string
 	publisherKey ed25519.PublicKey
+	gatewayKey   []byte
 	issuer       *auth.Issuer
 	transport    *http.Transport
 }
@@ -67,6 +68,9 @@ func Register(mux *http.ServeMux, cluster *config.Cluster, directory string) (er
 	}
 	s := &server{cluster: cluster, directory: directory, transport: &http.Transport{}}
 	if s.publisherKey, err = cluster.LoadPublisherPublicKey(); err != nil {
+		return err
+	}
+	if s.gatewayKey, err = cluster.LoadGatewayPublicKey(); err != nil {
 		return err
 	}
 	if s.issuer, err = cluster.LoadLoginIssuer(); err != nil {
@@ -105,6 +109,7 @@ func (s *server) serveFile(writer http.ResponseWriter, request *http.Request) {
 
 type catalog struct {
 	PublisherKey        ed25519.PublicKey `json:"publisher_key"`
+	GatewayKey          []byte            `json:"gateway_key"`
 	QualityPricePerHour int64             `json:"quality_price_per_hour"`
 	Titles              []catalogTitle    `json:"titles"`
 }
@@ -116,7 +121,7 @@ type catalogTitle struct {
 
 // serveCatalog lists the directories of the origin that hold a valid manifest.
 func (s *server) serveCatalog(writer http.ResponseWriter, request *http.Request) {
-	result := catalog{s.publisherKey, s.cluster.Payments.QualityPricePerHour, []catalogTitle{}}
+	result := catalog{s.publisherKey, s.gatewayKey, s.cluster.Payments.QualityPricePerHour, []catalogTitle{}}
 	entries, _ := os.ReadDir(s.cluster.OriginDirectory()) // It is absent until a title is published.
 	for _, entry := range entries {
 		source := manifest.FileSource{FS: os.DirFS(filepath.Join(s.cluster.OriginDirectory(), entry.Name()))}
