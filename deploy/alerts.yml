@@ -80,6 +80,49 @@ groups:
         annotations:
           summary: The archive or a broker has a damaged or missing file, or statements have a new gap.
           runbook: docs/what-do-i-do-when.md#historyincomplete
+      - alert: AuditUnbalanced
+        expr: max(chunkpay_broker_last_audit_timestamp_seconds{result="unbalanced"}) > max(chunkpay_broker_last_audit_timestamp_seconds{result="balanced"})
+        labels: {severity: critical}
+        annotations:
+          summary: The last audit of the ledger found a violation.
+          runbook: docs/what-do-i-do-when.md#auditunbalanced
+      - alert: AuditOverdue
+        expr: time() - max(chunkpay_broker_last_audit_timestamp_seconds) > 3600
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: No audit of the ledger has completed for hours.
+          runbook: docs/what-do-i-do-when.md#auditoverdue
+      - alert: DepositAboveDefaultLimit
+        expr: max(chunkpay_broker_largest_deposit_today_microcredits) > 1e10 and max(chunkpay_broker_issuance_limit_microcredits{limit="deposit"}) == 0
+        labels: {severity: critical}
+        annotations:
+          summary: The cluster has no deposit limit, and has accepted an amount above 10,000,000,000 today.
+          runbook: docs/what-do-i-do-when.md#depositabovedefaultlimit
+      - alert: DailyLimitNearlyUsed
+        expr: sum(max by (shard) (chunkpay_broker_issued_today_microcredits)) / (max(chunkpay_broker_issuance_limit_microcredits{limit="daily"}) > 0) > 0.8
+        labels: {severity: warning}
+        annotations:
+          summary: Today's deposits have used more than 80% of the daily limit.
+          runbook: docs/what-do-i-do-when.md#dailylimitnearlyused
+      - alert: IssuanceRefused
+        expr: sum(max by (shard) (chunkpay_broker_issuance_refusals_today)) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: A limit has refused a deposit or an adjustment today.
+          runbook: docs/what-do-i-do-when.md#issuancerefused
+      # Two brokers can report a shard while its leadership passes.
+      - record: chunkpay:liability_microcredits
+        expr: sum(max by (shard, class) (chunkpay_broker_liability_microcredits))
+      - alert: LiabilityDoubled
+        expr: >-
+          chunkpay:liability_microcredits > 2 * max_over_time(chunkpay:liability_microcredits[35d] offset 1h)
+          and chunkpay:liability_microcredits > 1e10
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: Accounts hold more than twice the credit that they have held in the last 35 days.
+          runbook: docs/what-do-i-do-when.md#liabilitydoubled
       - alert: CertificateExpiring
         expr: max by (file) (chunkpay_certificate_renewal_due) > 0
         for: 10m

@@ -345,3 +345,86 @@ tests:
             exp_annotations:
               summary: No gateway is serving.
               runbook: docs/what-do-i-do-when.md#nogateway
+  - interval: 1m
+    input_series:
+      - {series: 'chunkpay_broker_last_audit_timestamp_seconds{instance="db1",result="unbalanced"}', values: 0x10 660x19 660x10}
+      - {series: 'chunkpay_broker_last_audit_timestamp_seconds{instance="db1",result="balanced"}', values: 60x41}
+      - {series: 'chunkpay_broker_last_audit_timestamp_seconds{instance="db2",result="balanced"}', values: 0x30 1860x10}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: AuditUnbalanced}
+      - {eval_time: 35m, alertname: AuditUnbalanced}
+      - eval_time: 25m
+        alertname: AuditUnbalanced
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: The last audit of the ledger found a violation.
+              runbook: docs/what-do-i-do-when.md#auditunbalanced
+  - interval: 1m
+    input_series:
+      - {series: 'chunkpay_broker_last_audit_timestamp_seconds{result="balanced"}', values: 0x60 3600x200}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: AuditOverdue}
+      - {eval_time: 200m, alertname: AuditOverdue}
+      - eval_time: 250m
+        alertname: AuditOverdue
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: No audit of the ledger has completed for hours.
+              runbook: docs/what-do-i-do-when.md#auditoverdue
+  - interval: 1m
+    input_series:
+      - {series: 'chunkpay_broker_largest_deposit_today_microcredits{shard="0"}', values: 10000000000x10 10000000001x30}
+      - {series: 'chunkpay_broker_issuance_limit_microcredits{shard="0",limit="deposit"}', values: 0x30 50000000000x10}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: DepositAboveDefaultLimit}
+      - {eval_time: 35m, alertname: DepositAboveDefaultLimit}
+      - eval_time: 25m
+        alertname: DepositAboveDefaultLimit
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: The cluster has no deposit limit, and has accepted an amount above 10,000,000,000 today.
+              runbook: docs/what-do-i-do-when.md#depositabovedefaultlimit
+  - interval: 1m
+    input_series:
+      - {series: 'chunkpay_broker_issued_today_microcredits{shard="0"}', values: 300x10 510x30}
+      - {series: 'chunkpay_broker_issued_today_microcredits{shard="1"}', values: 300x41}
+      - {series: 'chunkpay_broker_issuance_limit_microcredits{shard="0",limit="daily"}', values: 1000x30 0x10}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: DailyLimitNearlyUsed}
+      - {eval_time: 35m, alertname: DailyLimitNearlyUsed}
+      - eval_time: 25m
+        alertname: DailyLimitNearlyUsed
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: Today's deposits have used more than 80% of the daily limit.
+              runbook: docs/what-do-i-do-when.md#dailylimitnearlyused
+  - interval: 1m
+    input_series:
+      - {series: 'chunkpay_broker_issuance_refusals_today{shard="0"}', values: 0x10 3x20}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: IssuanceRefused}
+      - eval_time: 25m
+        alertname: IssuanceRefused
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: A limit has refused a deposit or an adjustment today.
+              runbook: docs/what-do-i-do-when.md#issuancerefused
+  - interval: 1m
+    input_series:
+      - {series: 'chunkpay_broker_liability_microcredits{shard="0",class="cash"}', values: 20000000000x10 0x60 25000000000x20 90000000000x20}
+      - {series: 'chunkpay_broker_liability_microcredits{shard="1",class="allowance"}', values: 10000000000x115}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: LiabilityDoubled}
+      - {eval_time: 90m, alertname: LiabilityDoubled}
+      - eval_time: 105m
+        alertname: LiabilityDoubled
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: Accounts hold more than twice the credit that they have held in the last 35 days.
+              runbook: docs/what-do-i-do-when.md#liabilitydoubled
