@@ -163,6 +163,7 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [Review of the restores, the import and the writer IDs](decisions/review-of-restores.md)
 - [Checking the promises of 0.6.0](decisions/promise-check-0.6.md)
 - [CI on separate cores](decisions/ci-lanes.md)
+- [CI on a slower machine](decisions/ci-on-a-slower-machine.md)
 
 ## Load tests and past figures
 
@@ -177,6 +178,7 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [The swarm and the ledger at release 0.3.0, against 0.2.0](decisions/release-0.3-figures.md)
 - [Measuring bursts, and their baselines](decisions/burst-baselines.md)
 - [A packet-level model of the Internet for `sim`](decisions/internet-model.md)
+- [Staff access, audit records and the reasons of freezes](decisions/staff-access.md)
 
 ## Bugs
 
