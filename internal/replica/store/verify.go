@@ -35,22 +35,38 @@ func (s *Store) ListNeededSegments() (extents []SegmentExtent) {
 
 // VerifySegment reads extent, and may be concurrent with Write. An obsolete segment can be reported as damaged.
 func (s *Store) VerifySegment(extent SegmentExtent) error {
-	path, output := s.getSegmentPath(extent.Number), bytes.NewBuffer(make([]byte, 0, extent.Size))
+	path, checker := s.getSegmentPath(extent.Number), new(recordChecker)
 	s.segmentReadMutex.Lock()
-	err := s.copyFromDevice(output, path, extent.Size)
+	err := s.copyFromDevice(checker, path, extent.Size)
 	s.segmentReadMutex.Unlock()
 	if err != nil {
 		return err
 	}
-	content := output.Bytes()
-	marker := content[:markerSize]
-	for rest := content; len(rest) > 0; {
-		var found bool
-		if _, rest, found = splitRecord(rest, marker); !found {
-			return fmt.Errorf("%w: the record of %s at offset %d fails its checksum", ErrDamagedFile, path, len(content)-len(rest))
-		}
+	if len(checker.unchecked) > 0 {
+		offset := extent.Size - len(checker.unchecked)
+		return fmt.Errorf("%w: the record of %s at offset %d fails its checksum", ErrDamagedFile, path, offset)
 	}
 	return nil
+}
+
+// recordChecker is an io.Writer that checks the records of one segment, without holding all of it.
+type recordChecker struct {
+	marker []byte
+	// unchecked is the input after the last intact record.
+	unchecked []byte
+}
+
+func (c *recordChecker) Write(data []byte) (int, error) {
+	input := append(c.unchecked, data...)
+	if c.marker == nil && len(input) >= markerSize {
+		c.marker = bytes.Clone(input[:markerSize])
+	}
+	rest := input
+	for isIntact := true; isIntact; {
+		_, rest, isIntact = splitRecord(rest, c.marker)
+	}
+	c.unchecked = append(input[:0], rest...)
+	return len(data), nil
 }
 
 // VerifySnapshot reads file. An obsolete one can be reported as damaged.
