@@ -3,6 +3,7 @@ package hub
 import (
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/sys/prefetch"
 	"github.com/novellastream/chunkpay/internal/gateway/admission"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -12,6 +13,8 @@ const (
 	SweepPeriod = time.Second
 	// sweepsPerCycle is the number of calls that visit every viewer once.
 	sweepsPerCycle = 8
+	// prefetchDistance is the number of viewers by which a sweep's memory requests lead.
+	prefetchDistance = 4
 	// offerTimeout is the silence after an offer that stops further introductions.
 	offerTimeout = 4 * time.Second
 	// keepAliveInterval is below the 50 s after which HAProxy closes a silent connection.
@@ -38,6 +41,10 @@ func (s *sweeper) sweepViewers() (viewerCount int) {
 		s.hub.requestTimer.adjustSampling()
 		s.hub.tickets.retryDeferredRequests()
 		for slot := phase; slot < len(s.hub.viewers.slots); slot += sweepsPerCycle {
+			// No viewer's memory is cached, so its misses overlap with the checks of the earlier ones.
+			if next := slot + prefetchDistance*sweepsPerCycle; next < len(s.hub.viewers.slots) {
+				prefetch.Value(s.hub.viewers.slots[next])
+			}
 			if v := s.hub.viewers.slots[slot]; v != nil {
 				s.checkViewer(v)
 			}
