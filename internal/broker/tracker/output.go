@@ -119,7 +119,7 @@ func newFlusher(window time.Duration) *flusher {
 		f.mutex.Lock()
 		defer f.mutex.Unlock()
 		f.isTimerSet = false
-		f.flushLocked(pacing.SlowWindowCount)
+		f.flushLocked(pacing.Windows{BatchWindow: window}.CountSlowWindows())
 		f.setTimerLocked(time.Now())
 	})
 	return f

@@ -120,8 +120,7 @@ func TestEachLaneReadsViewersAtItsOwnInterval(t *testing.T) {
 	for divisor, expectedPhaseCount := range map[int]int{1: 1, 2: 4, MaxWindowDivisor: 8} {
 		usedOffsets := map[time.Duration]bool{}
 		windows := Windows{BatchWindow: testWindow, Divisor: divisor}
-		period := windows.GetSlowPeriod()
-		windowCount := int(period / windows.GetLength())
+		period, windowCount := windows.GetSlowPeriod(), windows.CountSlowWindows()
 		for phase := range windowCount {
 			for isInSlowLane, expectedCount := range map[bool]int{true: periodCount, false: periodCount * windowCount} {
 				state := PollState{Windows: Windows{testWindow, divisor, phase}, IsInSlowLane: isInSlowLane, LongestWait: time.Millisecond}

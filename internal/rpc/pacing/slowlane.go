@@ -3,8 +3,8 @@ package pacing
 import "time"
 
 const (
-	// SlowWindowCount is the most batch windows in a period of the slow lane.
-	SlowWindowCount = 4
+	// maxSlowWindowCount is the most batch windows in a period of the slow lane.
+	maxSlowWindowCount = 4
 	// A round trip of 40 ms, a round and maxSlowPeriod together stay below the 250 ms that a request
 	// may take. A cluster that divides its window has slower rounds and a smaller share of fixed costs.
 	maxSlowPeriod, maxDividedSlowPeriod = 150 * time.Millisecond, 100 * time.Millisecond
@@ -16,8 +16,11 @@ func (w Windows) GetSlowPeriod() time.Duration {
 	if w.Divisor > 1 {
 		limit = maxDividedSlowPeriod
 	}
-	return min(SlowWindowCount*w.BatchWindow, limit).Truncate(w.GetLength())
+	return min(maxSlowWindowCount*w.BatchWindow, limit).Truncate(w.GetLength())
 }
+
+// CountSlowWindows returns the number of windows in a period of the SlowLane, which is at least 1.
+func (w Windows) CountSlowWindows() int { return max(int(w.GetSlowPeriod()/max(w.GetLength(), 1)), 1) }
 
 // SlowLane times the requests that no joiner waits for. They leave once in each period,
 // which divides their fixed costs. The zero value is always due. It is not safe for
