@@ -32,13 +32,29 @@ const TypeAcceptExtensions Type = 17
 
 // AcceptExtensions tells the gateway that it need not remove the extensions of the messages to this
 // connection. It has no reply. In the frame of the first Hello, it also applies to the Welcome.
-type AcceptExtensions struct{}
+type AcceptExtensions struct {
+	// PackedReplies, in the extension, permits PackedOpened and PackedJoined in place of Opened and Joined.
+	PackedReplies bool
+	// DeferredReleases, in the extension, lets a SignalRelease to this connection wait for the next
+	// frame, and one from this connection go without a SignalGone.
+	DeferredReleases bool
+}
 
 // Type implements Message.
 func (*AcceptExtensions) Type() Type { return TypeAcceptExtensions }
 
 // Transcode implements Message.
 func (*AcceptExtensions) Transcode(*codec.Codec) {}
+
+// TranscodeExtension implements ExtendedMessage.
+func (m *AcceptExtensions) TranscodeExtension(c *codec.Codec) {
+	if !c.HasSuffix(*m != AcceptExtensions{}) {
+		*m = AcceptExtensions{}
+		return
+	}
+	c.Bool(&m.PackedReplies)
+	c.Bool(&m.DeferredReleases)
+}
 
 // FinishExtendedMessage is FinishMessage for a message whose extension is frame[extensionStart:].
 // An empty extension adds nothing to the message.

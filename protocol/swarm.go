@@ -75,6 +75,8 @@ type Welcome struct {
 	Parameters   Parameters
 	// ICEServers, in the extension, are the STUN and TURN servers that the operator provides.
 	ICEServers []ICEServer
+	// HasPollTime, in the extension, states that the gateway polls on a schedule, and so answers GetPollTime.
+	HasPollTime bool
 }
 
 // Type implements Message.
@@ -89,12 +91,17 @@ func (m *Welcome) Transcode(c *codec.Codec) {
 
 // TranscodeExtension implements ExtendedMessage.
 func (m *Welcome) TranscodeExtension(c *codec.Codec) {
-	if c.HasSuffix(len(m.ICEServers) > 0) {
+	if c.HasSuffix(len(m.ICEServers) > 0 || m.HasPollTime) {
 		for index := range codec.List(c, "ICE servers", &m.ICEServers, MaxICEServers) {
 			m.ICEServers[index].Transcode(c)
 		}
 	} else if c.Decoding() {
 		m.ICEServers = nil
+	}
+	if c.HasSuffix(m.HasPollTime) {
+		c.Bool(&m.HasPollTime)
+	} else {
+		m.HasPollTime = false
 	}
 }
 
