@@ -45,8 +45,9 @@ type link struct {
 	helloDue, pongDue, loggedIn bool
 	refreshingLogin             bool
 	// writing is set while a frame is being written with mutex released.
-	writing bool
-	outage  outage
+	writing   bool
+	outage    outage
+	pollQuery pollQuery
 }
 
 // connectionHost supplies the contents of frames, and receives what is not a reply.
@@ -250,6 +251,7 @@ func (n *connection) startLink(link *link) error {
 		return nil
 	}
 	n.env.applyEvent(timing.RetriesRestarted{}, now)
+	n.env.applyEvent(timing.PollTimed{}, now)
 	n.host.handleNewLink(now)
 	if n.sendDueFrame(now); n.link != link && !n.env.isStopped() && !errors.Is(n.lastErr, errDisconnectCalled) {
 		return n.lastErr

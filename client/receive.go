@@ -82,6 +82,8 @@ func (n *connection) handleMessage(message protocol.RawMessage, now time.Time) e
 		}
 	case protocol.TypeError:
 		return n.handleRefusal(message, now)
+	case protocol.TypePollTime:
+		return n.handlePollTime(message, now)
 	case protocol.TypePing:
 		n.link.pongDue = true
 	default:

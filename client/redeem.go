@@ -254,7 +254,7 @@ func (r *redeemer) findClaimDeadline(claim *claim) time.Time {
 	case claim.source == SourceWallet:
 		return claim.unsentSince
 	}
-	deadline := claim.unsentSince.Add(r.maxTokenAge)
+	deadline := r.env.times.AlignToPoll(claim.unsentSince.Add(r.maxTokenAge))
 	if claim.isCancellation() {
 		deadline = claim.unsentSince.Add(maxCancellationAge)
 	} else if claim.source == SourcePayer && !claim.isStored {

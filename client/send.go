@@ -80,6 +80,7 @@ func (n *connection) buildFrame(now time.Time) []byte {
 	frame = n.env.requests.appendRequests(frame, now)
 	if len(frame) > sizeBeforeRequests {
 		n.env.applyEvent(timing.RequestSent{}, now)
+		frame = n.appendPollQuery(frame, now)
 	}
 	if len(frame) == 0 && (link.pongDue || !link.findProofDeadline().IsZero()) {
 		frame = protocol.AppendMessage(frame, 0, &protocol.Pong{})
@@ -92,7 +93,7 @@ func (n *connection) appendHello(frame []byte, requestID uint32) []byte {
 	n.env.loginIssuedAt = findIssueTime(n.loginToken, time.Now())
 	frame = protocol.AppendMessage(frame, requestID, &protocol.Hello{Version: protocol.Version, LoginToken: n.loginToken})
 	// A refusal with request ID 0 would concern the connection, whereas those of these messages are ignored.
-	frame = protocol.AppendMessage(frame, n.env.requests.allocateRequestID(), &protocol.AcceptExtensions{})
+	frame = protocol.AppendMessage(frame, n.env.requests.allocateRequestID(), &protocol.AcceptExtensions{PackedReplies: true, DeferredReleases: true})
 	if n.gateways.directory == nil {
 		frame = protocol.AppendMessage(frame, n.env.requests.allocateRequestID(), &protocol.GetDirectory{})
 	}

@@ -131,6 +131,11 @@ func newServer(ctx context.Context, options Options) (*Server, error) {
 		FlushDelay: s.connections.FlushDelay, UsesSlowLane: s.connections.FlushDelay == 0, SlowLanePhase: int(identity.ID) + s.connections.GetProcessIndex(), ShedLoad: true, Logger: logger,
 	})
 	s.hub.SubmitRequest = s.router.Submit
+	if s.connections.FlushDelay == 0 {
+		s.hub.FindArrivalDelay = func(arrivedAt time.Time) (delay, period time.Duration) {
+			return s.router.GetWindows().FindArrivalDelay(arrivedAt)
+		}
+	}
 	s.addGauges()
 	s.addReadinessGauges()
 	mtls.RegisterRenewalGauges(s.registry, cluster.KeyFiles(), keystore.AuthorityName, keystore.PublicName, identity.String())

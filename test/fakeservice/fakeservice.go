@@ -59,6 +59,8 @@ type Service struct {
 	// DialDelays holds the duration of a dial to each address, and ReplyDelay that of a request.
 	DialDelays map[string]time.Duration
 	ReplyDelay time.Duration
+	// PollInterval, unless it is 0, makes its multiples the best times for a frame.
+	PollInterval time.Duration
 	// RefuseDial, if set, reports whether a gateway is down.
 	RefuseDial func(address string) bool
 	// RefuseRedemption, if set, may return the result of one redemption, which then has no effect.
@@ -308,6 +310,9 @@ func (c *Conn) applyMessage(message protocol.RawMessage) protocol.Message {
 			balance.Cash, s.BillSpent = balance.Cash-purchase.Amount, s.BillSpent+purchase.Amount
 			return &protocol.Purchased{Balance: *balance}
 		})
+	case protocol.TypeGetPollTime:
+		delay := time.Until(time.Now().Truncate(s.PollInterval).Add(s.PollInterval)) % s.PollInterval
+		return &protocol.PollTime{DelayMicros: uint32(delay.Microseconds()), IntervalMicros: uint32(s.PollInterval.Microseconds())}
 	case protocol.TypeRetireHandles:
 		return new(protocol.HandlesRetired)
 	case protocol.TypePackedRedeem:
@@ -368,7 +373,7 @@ func (c *Conn) applyLogin(token string) protocol.Message {
 	}
 	name, _, _ := strings.Cut(token, "/")
 	c.Account = DeriveAccount(name)
-	return &protocol.Welcome{Account: c.Account, PeersEnabled: true, Parameters: protocol.Parameters{
+	return &protocol.Welcome{Account: c.Account, PeersEnabled: true, HasPollTime: c.service.PollInterval > 0, Parameters: protocol.Parameters{
 		ShardCount: 1, Price: Price, Fee: Fee, SpendWindowSeconds: 3600,
 		PublicKeys: []protocol.PublicKey{{ID: 1, Key: c.service.signingKey.Public().(ed25519.PublicKey)}},
 	}}

@@ -82,7 +82,8 @@ func newRandomFilter(random *rand.Rand) virtualcluster.Filter {
 		return time.Duration(random.Int64N(int64(maxFrameDelay))) >> (3 * random.IntN(4))
 	}
 	return func(frame virtualcluster.Frame) []time.Duration {
-		isOpen := hasMessage(frame, protocol.TypeJoin, protocol.TypeOpen, protocol.TypeJoined, protocol.TypeOpened)
+		isOpen := hasMessage(frame, protocol.TypeJoin, protocol.TypeOpen, protocol.TypeJoined, protocol.TypeOpened,
+			protocol.TypePackedJoined, protocol.TypePackedOpened)
 		switch {
 		case isOpen && random.Float64() < halfOpenRate:
 			frame.Connection.LeaveHalfOpen()

@@ -18,6 +18,8 @@ type wiretap struct {
 	// opens has a frame for each first open of a session, which repeats it on a new connection.
 	opens          [][]byte
 	requestedRoots map[payword.Token]bool
+	// requests has each Open, also that of a Join, since a packed reply omits what its request states.
+	requests map[requestKey]*protocol.Open
 	// grantedChains has the chains that gateways have sent for each root.
 	grantedChains map[payword.Token][]payword.ChainID
 	// deliveredRoots are those that a gateway has sent to their payer as usable.
@@ -28,11 +30,17 @@ type wiretap struct {
 	gatewayReleases map[payword.Token]payword.ChainID
 }
 
+type requestKey struct {
+	connection *virtualcluster.Connection
+	requestID  uint32
+}
+
 func newWiretap() *wiretap {
 	return &wiretap{
 		preambles: map[*virtualcluster.Connection]map[protocol.Type][]byte{}, requestedRoots: map[payword.Token]bool{},
 		grantedChains: map[payword.Token][]payword.ChainID{}, deliveredRoots: map[payword.Token]bool{},
 		viewerReleases: map[payword.Token]bool{}, gatewayReleases: map[payword.Token]payword.ChainID{},
+		requests: map[requestKey]*protocol.Open{},
 	}
 }
 
@@ -74,12 +82,13 @@ func (w *wiretap) recordFrame(frame virtualcluster.Frame) {
 		if frame.IsFromViewer {
 			w.recordViewerMessage(frame.Connection, message)
 		} else {
-			w.recordGatewayMessage(message)
+			w.recordGatewayMessage(w.unpackReply(frame.Connection, message))
 		}
 	}
 }
 
 func (w *wiretap) recordViewerMessage(connection *virtualcluster.Connection, message protocol.RawMessage) {
+	w.recordRequest(connection, message)
 	if message.Type() == protocol.TypeHello || message.Type() == protocol.TypeAnnounce {
 		if w.preambles[connection] == nil {
 			w.preambles[connection] = map[protocol.Type][]byte{}
@@ -96,6 +105,35 @@ func (w *wiretap) recordViewerMessage(connection *virtualcluster.Connection, mes
 	} else if open := decodeMessage[protocol.Open](message); open != nil {
 		w.recordOpen(connection, open, message)
 	}
+}
+
+func (w *wiretap) recordRequest(connection *virtualcluster.Connection, message protocol.RawMessage) {
+	key := requestKey{connection, message.RequestID()}
+	if open := decodeMessage[protocol.Open](message); open != nil {
+		w.requests[key] = open
+	} else if join := decodeMessage[protocol.Join](message); join != nil {
+		w.requests[key] = &join.Open
+	} else if release := decodeMessage[protocol.ReleaseOpen](message); release != nil {
+		w.requests[key] = &release.Open
+	}
+}
+
+// unpackReply returns a packed reply in its full encoding, and any other message unchanged.
+func (w *wiretap) unpackReply(connection *virtualcluster.Connection, message protocol.RawMessage) protocol.RawMessage {
+	request, joined := w.requests[requestKey{connection, message.RequestID()}], new(protocol.Joined)
+	var packed, full protocol.Message
+	switch message.Type() {
+	case protocol.TypePackedJoined:
+		packed, full = &protocol.PackedJoined{Reply: joined, Request: request}, joined
+	case protocol.TypePackedOpened:
+		packed, full = &protocol.PackedOpened{Reply: &joined.Opened, Request: request}, &joined.Opened
+	default:
+		return message
+	}
+	if refusal := message.Decode(packed); refusal != nil {
+		panic(refusal)
+	}
+	return protocol.AppendMessage(nil, message.RequestID(), full)
 }
 
 func (w *wiretap) recordReleaseRequest(open *protocol.Open) {

@@ -30,7 +30,8 @@ func (d *loopDriver) wrapListener(listener *net.TCPListener) (net.Listener, erro
 	}
 	l := &polledListener{Listener: listener, driver: d, file: os.NewFile(uintptr(fd), "listener")}
 	l.raw, err = l.file.SyscallConn()
-	// Accepted sockets inherit the option.
+	// Accepted sockets inherit both options.
+	delayAcknowledgements(fd)
 	if err = errors.Join(err, unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)); err != nil {
 		return nil, errors.Join(err, l.file.Close())
 	}

@@ -14,7 +14,7 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// Like package rawsocket, the next four functions bypass the scheduler, since they never block.
+// Like package rawsocket, the next six functions bypass the scheduler, since they never block.
 
 func closeSocket(fd int) error {
 	_, _, errno := unix.RawSyscall(unix.SYS_CLOSE, uintptr(fd), 0, 0)
@@ -37,6 +37,21 @@ func setResetOnClose(fd int, isEnabled bool) {
 		linger.Onoff = 1
 	}
 	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(fd), unix.SOL_SOCKET, unix.SO_LINGER, uintptr(unsafe.Pointer(&linger)), unsafe.Sizeof(linger), 0)
+}
+
+// delayAcknowledgements lets the next reply carry the acknowledgement of its request. After a pause, Linux
+// would acknowledge each segment at once. The setting ends when a reply takes longer than 40 ms.
+// A failure costs only that packet.
+func delayAcknowledgements(fd int) {
+	var isQuick int32
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&isQuick)), unsafe.Sizeof(isQuick), 0)
+}
+
+// hasUnacknowledgedOutput returns true after an error.
+func hasUnacknowledgedOutput(fd int) bool {
+	var size int32
+	_, _, errno := unix.RawSyscall(unix.SYS_IOCTL, uintptr(fd), unix.SIOCOUTQ, uintptr(unsafe.Pointer(&size)))
+	return errno != 0 || size > 0
 }
 
 // countUnreadBytes returns 0 after an error.

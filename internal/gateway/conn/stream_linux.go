@@ -28,6 +28,8 @@ type loopStream struct {
 	// failed is true once nothing more can be sent: the viewer has closed its end,
 	// or a record has been dropped.
 	failed bool
+	// hasReadEnd is true once the viewer's FIN has been read.
+	hasReadEnd bool
 	// hasRaisedLimit is the state of rawsocket.AdjustRetransmissionLimit.
 	hasRaisedLimit bool
 	session        tlsrecord.Session
@@ -53,7 +55,7 @@ func (s *loopStream) handleEvents(events uint32) {
 	size, errno := rawsocket.Receive(s.fd, input[offset:offset+maxReadSize], 0)
 	switch {
 	case size == 0:
-		s.failed = errno != unix.EAGAIN
+		s.failed, s.hasReadEnd = errno != unix.EAGAIN, errno == 0
 	case size == maxReadSize || events&unix.EPOLLRDHUP != 0:
 		// One read bounds the connection's share of a tick. This repeats the event for what remains.
 		s.failed = s.driver.poller.watchSocket(unix.EPOLL_CTL_MOD, s.fd, streamEvents) != nil
@@ -96,6 +98,7 @@ func (s *loopStream) sendRecords(records []byte) bool {
 	if s.queue == nil {
 		size, errno := rawsocket.Send(s.fd, records, 0)
 		if records = records[size:]; len(records) == 0 {
+			delayAcknowledgements(s.fd)
 			return true
 		}
 		if errno != 0 && errno != unix.EAGAIN {
@@ -156,7 +159,10 @@ func (s *loopStream) SendAndClose(lastData []byte) {
 		// The viewer may be gone, and the kernel would retransmit to it for minutes after the close.
 		_ = rawsocket.SetUserTimeout(s.fd, 0)
 	}
-	setResetOnClose(s.fd, false)
+	// A reset needs no acknowledgement, whereas a FIN does. It would discard output that the viewer has not acknowledged.
+	if !s.hasReadEnd || hasUnacknowledgedOutput(s.fd) {
+		setResetOnClose(s.fd, false)
+	}
 	s.driver.streams[s.fd], s.queue = nil, nil
 	// Closing also removes the socket from the epoll set, and releases the
 	// descriptor even if it reports an error.

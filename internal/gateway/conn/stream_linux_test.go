@@ -1,7 +1,10 @@
 package conn
 
 import (
+	"errors"
 	"io"
+	"net"
+	"syscall"
 	"testing"
 	"time"
 
@@ -24,4 +27,14 @@ func TestCloseStatusArrivesDespiteUnreadInput(t *testing.T) {
 	testutil.RequireEqual(t, "close status", status, ws.StatusMessageTooBig)
 	_, err = c.Reader.ReadByte()
 	testutil.RequireEqual(t, "end of the stream", err, io.EOF)
+}
+
+// A FIN in its place would cost the viewer's acknowledgement as well.
+func TestResetAnswersTheFINOfAViewer(t *testing.T) {
+	t.Parallel()
+	c := startServerFixture(t, func(settings *config.GatewaySettings) { settings.Tick = 25 * time.Millisecond }).LogInRawClient()
+	testutil.RequireNoError(t, c.Socket.Conn.(*net.TCPConn).CloseWrite())
+	if _, err := io.Copy(io.Discard, c.Reader); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the stream ended with %v, expected a reset", err)
+	}
 }

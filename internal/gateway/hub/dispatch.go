@@ -73,8 +73,10 @@ func (h *Hub) handleMessage(v *viewer, message protocol.RawMessage) {
 		refusal = protocol.Errorf(protocol.CodeUnauthenticated, "the first message has type %d, expected Hello (%d)", message.Type(), protocol.TypeHello)
 	case message.Type() == protocol.TypePong:
 	case message.Type() == protocol.TypeAcceptExtensions:
-		refusal = message.Decode(new(protocol.AcceptExtensions))
+		refusal = message.Decode(&v.preferences)
 		v.acceptsExtensions = true
+	case message.Type() == protocol.TypeGetPollTime:
+		refusal = h.handleGetPollTime(v, message)
 	case message.Type() == protocol.TypeGetDirectory:
 		refusal = h.logins.handleGetDirectory(v, message)
 	case h.hasLoginExpired(v):
@@ -134,10 +136,14 @@ func (h *Hub) forwardLedgerRequest(v *viewer, message protocol.RawMessage) *prot
 	if refusal == nil {
 		refusal = h.SubmitRequest(shard, v.account.ID, message, uint64(v.peer))
 	}
-	if refusal == nil {
-		h.outbox.beginRequest(v)
+	if refusal != nil {
+		return refusal
 	}
-	return refusal
+	h.outbox.beginRequest(v)
+	if message.Type() == protocol.TypeRetireHandles {
+		h.releases.cancelDeferredReleases(v)
+	}
+	return nil
 }
 
 // submitForAccount sends a ledger request with gatewayTag, and charges account for it.
@@ -179,7 +185,7 @@ func (h *Hub) DeliverReplies(replies []router.Reply) {
 			if reply.Message.Type() == protocol.TypeError && len(reply.Message.Body()) > 0 {
 				h.Metrics.CountRefusal(protocol.Code(reply.Message.Body()[0]))
 			}
-			h.outbox.commitOutput(v, append(h.outbox.beginOutput(v), reply.Message...))
+			h.outbox.sendLedgerReply(v, reply.Message)
 			// The process is awake anyway, and a complete frame gains nothing from the
 			// next tick. Its viewer's next request can then join the next batch window.
 			if !v.awaitsReplies() {

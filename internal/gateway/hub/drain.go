@@ -43,8 +43,7 @@ func (h *Hub) drainRound(remainingRounds int) int {
 func (h *Hub) ShedViewers(remainingRounds int) {
 	for _, v := range h.viewers.slots {
 		if v != nil && (v.awaitsReplies() || h.now-v.lastReceivedAt < activeViewerTime) {
-			h.outbox.writeOutput(v)
-			h.removeViewer(v, causeShutdown)
+			h.disconnectViewer(v)
 		}
 	}
 	h.drainRound(remainingRounds)
@@ -56,9 +55,15 @@ func (h *Hub) DisconnectIdleViewers(count int) {
 	slots := h.viewers.slots
 	for offset, start := 0, rand.N(len(slots)+1); offset < len(slots) && count > 0; offset++ {
 		if v := slots[(start+offset)%len(slots)]; v != nil && !v.awaitsReplies() {
-			h.outbox.writeOutput(v)
-			h.removeViewer(v, causeShutdown)
+			h.disconnectViewer(v)
 			count--
 		}
 	}
+}
+
+// disconnectViewer sends all output of v, deferred or not, and leaves v to another gateway.
+func (h *Hub) disconnectViewer(v *viewer) {
+	h.outbox.commitDeferredOutput(v)
+	h.outbox.writeOutput(v)
+	h.removeViewer(v, causeShutdown)
 }

@@ -51,6 +51,8 @@ type Options struct {
 	ScheduleFlush func()
 	// ReadOccupancy, if not nil, returns the share of the connection limit that logins use.
 	ReadOccupancy func() float64
+	// FindArrivalDelay, if not nil, has the contract of [pacing.Windows.FindArrivalDelay].
+	FindArrivalDelay func(arrivedAt time.Time) (delay, period time.Duration)
 	// HoldTime is how long output may wait for other replies to the same viewer. If
 	// it is not 0, the I/O layer repeats FlushOutput while HasOutput is true.
 	HoldTime time.Duration
@@ -190,8 +192,7 @@ func (h *Hub) Close() {
 func (h *Hub) disconnectViewers() {
 	for _, v := range h.viewers.slots {
 		if v != nil {
-			h.outbox.writeOutput(v)
-			h.removeViewer(v, causeShutdown)
+			h.disconnectViewer(v)
 		}
 	}
 }

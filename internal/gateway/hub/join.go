@@ -214,7 +214,7 @@ func (t *joinTable) failJoin(j *join, refusal *protocol.Error) {
 func (t *joinTable) answerJoin(j *join, reply protocol.Message) {
 	if v := t.hub.viewers.findViewer(j.peer); v != nil {
 		v.pendingCount--
-		t.hub.outbox.sendMessage(v, j.requestID, reply)
+		t.hub.outbox.sendMessage(v, j.requestID, v.selectJoinReply(reply))
 		t.hub.outbox.writeCompleteOutput(v)
 	}
 }

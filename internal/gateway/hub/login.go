@@ -123,5 +123,6 @@ func (h *Hub) hasLoginExpired(v *viewer) bool { return h.wallTime.Unix() >= v.lo
 func (a *authenticator) sendWelcome(v *viewer, requestID uint32) {
 	a.hub.outbox.sendMessage(v, requestID, &protocol.Welcome{
 		Account: v.account.ID, PeersEnabled: v.peersEnabled, Parameters: a.hub.metadata.Parameters, ICEServers: a.hub.ICEServers,
+		HasPollTime: a.hub.FindArrivalDelay != nil,
 	})
 }

@@ -20,6 +20,8 @@ type outbox struct {
 	// dueViewers is reused between calls of writeOutputs.
 	dueViewers  []*viewer
 	freeBuffers [][]byte
+	// opened is reused between calls of sendLedgerReply.
+	opened protocol.Opened
 }
 
 // beginOutput returns the next frame of v. The caller appends one message and
@@ -89,8 +91,11 @@ func (o *outbox) sendFrame(v *viewer, frame []byte) {
 	}
 }
 
-// writeOutput sends the output of v, if it has any.
+// writeOutput sends the output of v with its deferred messages, if it has any output.
 func (o *outbox) writeOutput(v *viewer) {
+	if v.output != nil && v.deferredOutput != nil {
+		o.commitDeferredOutput(v)
+	}
 	if v.output != nil {
 		o.sendFrame(v, v.output)
 		o.releaseOutput(v)

@@ -31,6 +31,9 @@ func (r *signalRelay) handleSignal(v *viewer, message protocol.RawMessage) *prot
 	if signal.Kind < protocol.SignalOffer || signal.Kind >= protocol.SignalGone {
 		return protocol.Errorf(protocol.CodeInvalidArgument, "signal kind is %d, expected %d to %d", signal.Kind, protocol.SignalOffer, protocol.SignalGone-1)
 	}
+	if signal.Kind != protocol.SignalRelease {
+		v.awaitsGoneUntil = r.hub.now + signalLifetime
+	}
 	receiver := signal.Peer
 	signal.Peer, signal.Account = v.peer, v.account.ID
 	// Choosing by account spreads the signals of a popular title over all brokers.
@@ -134,9 +137,16 @@ func (r *signalRelay) admitSignal(receiver *viewer, relay *wire.Relay) bool {
 	return true
 }
 
-// sendSignal is sendMessage without its allocations.
+// sendSignal is sendMessage without its allocations, except for the signals that nobody waits for.
 func (r *signalRelay) sendSignal(v *viewer, signal *protocol.Signal) {
 	r.hub.Metrics.Signals[min(signal.Kind, protocol.SignalGone)].Inc()
+	if v.preferences.DeferredReleases && signal.Kind == protocol.SignalRelease {
+		r.hub.outbox.deferMessage(v, 0, new(*signal))
+		return
+	}
+	if v.preferences.DeferredReleases && signal.Kind == protocol.SignalGone && r.hub.now >= v.awaitsGoneUntil {
+		return // It concerns a release, whose payer cancels the chain in any case.
+	}
 	encoder := codec.NewEncoder(protocol.BeginMessage(r.hub.outbox.beginOutput(v), protocol.TypeSignal, 0))
 	signal.Transcode(&encoder)
 	r.hub.outbox.commitOutput(v, protocol.FinishMessage(encoder.Buffer(), len(v.output)))

@@ -46,6 +46,8 @@ type viewer struct {
 	unproven *SealedLogin
 	// output holds the messages of the next frame, or is nil.
 	output []byte
+	// deferredOutput holds the messages that wait for any next frame, or is nil.
+	deferredOutput []byte
 
 	// lastReceivedAt starts as the time of the connection.
 	lastReceivedAt, lastSentAt, keptAliveAt time.Duration
@@ -59,6 +61,8 @@ type viewer struct {
 	loginExpiresAt, entitlementExpiresAt int64
 	// offeredAt is the time of the oldest offer since the last received frame, or 0.
 	offeredAt time.Duration
+	// awaitsGoneUntil is signalLifetime after the last signal from the viewer that was no release.
+	awaitsGoneUntil time.Duration
 
 	// anonymousCost is the input before the login.
 	anonymousCost int32
@@ -88,6 +92,7 @@ type viewer struct {
 	peersEnabled bool
 	// acceptsExtensions is set by protocol.AcceptExtensions.
 	acceptsExtensions bool
+	preferences       protocol.AcceptExtensions
 
 	// locality is current from the login on, to within one cycle of the sweep.
 	locality      locality.Lookup

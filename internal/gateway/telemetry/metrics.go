@@ -21,6 +21,7 @@ var (
 		protocol.TypeGetBalance: "get_balance", protocol.TypeSpend: "spend",
 		protocol.TypeGetEntitlement: "get_entitlement", protocol.TypePurchase: "purchase", protocol.TypeRetireHandles: "retire_handles",
 		protocol.TypeReleaseOpen: "release_open", protocol.TypeJoin: "join", protocol.TypeGetDirectory: "get_directory",
+		protocol.TypeShortRedeem: "redeem", protocol.TypeGetPollTime: "get_poll_time",
 		protocol.TypePackedReport: "report",
 		protocol.TypeProof:        "proof",
 	}

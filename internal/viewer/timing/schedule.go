@@ -36,6 +36,7 @@ type Schedule struct {
 	random rand.PCG
 	// periodicAt is when the periodic frame is due. It is zero before the first frame.
 	periodicAt time.Time
+	poll       pollPhase
 	retries    retryState
 	// dials describes the dials of a viewer without a connection, and speculativeDials those beside a failing one.
 	dials, speculativeDials dialHistory
@@ -64,7 +65,7 @@ func (s Schedule) Apply(event Event, now time.Time) Schedule { return event.appl
 type FrameSent struct{}
 
 func (FrameSent) apply(s Schedule, now time.Time) Schedule {
-	s.periodicAt = now.Add(Period)
+	s.periodicAt = s.AlignToPoll(now.Add(Period))
 	return s
 }
 

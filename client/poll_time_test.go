@@ -1,0 +1,33 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/novellastream/chunkpay/internal/base/testutil"
+	"github.com/novellastream/chunkpay/protocol"
+	"github.com/novellastream/chunkpay/test/fakeservice"
+)
+
+func TestFramesThatNobodyWaitsForFollowThePollTime(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		f.PollInterval = 160 * time.Millisecond
+		uploader := f.startClient("uploader")
+		pair := f.startPair(f.startClient("downloader"), uploader)
+		testutil.Must(uploader.GetBalance(t.Context()))
+		f.takeFrames("uploader")
+		for range 300 {
+			pair.transferChunks(1)
+			advanceTime(2345 * time.Millisecond)
+		}
+		frames := f.takeFrames("uploader")
+		if len(frames) < 12 {
+			t.Fatalf("the uploader sent %d frames in 700 s, expected one in each period", len(frames))
+		}
+		for _, frame := range frames {
+			testutil.RequireEqual(t, "time after the poll", frame.At.Sub(frame.At.Truncate(f.PollInterval)), 0)
+			query := frame.Messages[len(frame.Messages)-1]
+			fakeservice.DecodeMessage[protocol.GetPollTime](query)
+		}
+	})
+}
