@@ -15,6 +15,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/gateway/budget"
 	"github.com/novellastream/chunkpay/internal/gateway/hub"
+	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/rpc/delivery"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
@@ -74,10 +75,16 @@ func (s *Server) sendDeliveries(ctx context.Context, deliveries []delivery.Deliv
 	return failure
 }
 
+func (s *Server) sendPlayback(ctx context.Context, rows []op.Playback) *protocol.Error {
+	_, failure := callBroker[struct{}](ctx, s, rand.Perm, wire.MethodReportPlayback, rows)
+	return failure
+}
+
 // sendReports passes the sums of the viewers' reports to the brokers until ctx ends.
 func (s *Server) sendReports(ctx context.Context) {
 	var senders sync.WaitGroup
 	senders.Go(func() { s.hub.GetDeliveries().Run(ctx, s.sendDeliveries) })
+	senders.Go(func() { s.hub.GetPlayback().Run(ctx, s.sendPlayback) })
 	senders.Wait()
 }
 

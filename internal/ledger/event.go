@@ -84,7 +84,7 @@ func (e *Event) ApplyTo(balance *protocol.Balance) {
 	case EventDebtRepaid:
 		*available -= e.Amount
 		balance.Debt -= e.Amount
-	case EventShortfall, EventQualityGranted, EventErased, EventDeliveries, EventSpilled, EventFrozen, EventUnfrozen:
+	case EventShortfall, EventQualityGranted, EventErased, EventDeliveries, EventPlayback, EventSpilled, EventFrozen, EventUnfrozen:
 	}
 }
 

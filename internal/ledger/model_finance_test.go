@@ -70,7 +70,7 @@ func (s *simulation) observeEvent(shard uint16, event *Event) {
 				s.spilledRows[key] = row
 			}
 		}
-	case EventDeliveries:
+	case EventDeliveries, EventPlayback:
 		s.lastReport = event.Note
 	default:
 		expectEqual(s.t, "shard of an event", s.findShard(event.Account), shard)

@@ -156,7 +156,14 @@ func (s *simulation) stepGetMetadata() {
 }
 
 func (s *simulation) stepReportDeliveries() {
-	report := &op.ReportDeliveries{Deliveries: []op.Delivery{{Title: "title", PeerKiB: s.random.Uint64(), OriginKiB: s.random.Uint64()}}}
+	s.applyReport(&op.ReportDeliveries{Deliveries: []op.Delivery{{Title: "title", PeerKiB: s.random.Uint64(), OriginKiB: s.random.Uint64()}}})
+}
+
+func (s *simulation) stepReportPlayback() {
+	s.applyReport(&op.ReportPlayback{Rows: []op.Playback{{PlaybackSums: op.PlaybackSums{PlayMillis: s.random.Int64()}}}})
+}
+
+func (s *simulation) applyReport(report op.Operation) {
 	s.applyBatch(s.drawShard(), func(b *Batch) { b.Append(report) })
 	expectEqual(s.t, "report has an event", string(s.lastReport) == string(codec.Append(nil, report)), s.results[0].Code == protocol.CodeOK)
 }

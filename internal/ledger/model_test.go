@@ -170,6 +170,7 @@ func (s *simulation) listSteps() (steps []func()) {
 		"set_operator": {2, s.stepRepeatWrite}, "set_write_id": {2, s.stepRetryWrite}, "check_unused_reference": {1, s.stepCheckUnusedReference}, "claim_reference": {2, s.stepClaimReference}, "recall": {1, s.stepSpill},
 		"set_write_scope": {2, s.stepDecideWrite}, "get_entry_count": {0, nil}, "decide_write": {0, nil}, "get_write_outcome": {0, nil},
 		"set_metadata": {1, s.stepSetMetadata}, "get_metadata": {1, s.stepGetMetadata}, "report_deliveries": {1, s.stepReportDeliveries},
+		"report_playback": {1, s.stepReportPlayback},
 	}
 	weighted := []weightedStep{{10, s.stepRetryInSession}, {20, s.stepSend}, {1, s.stepAudit}, {1, s.stepRestoreFollower}}
 	for definition := range op.ListDefinitions() {

@@ -63,7 +63,7 @@ func TestBrokersDenyEveryOperationByDefault(t *testing.T) {
 	}{
 		"gateway":               {f.connectRouter(gatewayIdentity, wire.HelloPrivileged), validToken, nil},
 		"undeclared connection": {f.connectRouter(brokerIdentity, 0), validToken, nil},
-		"report connection":     {reports, validToken, []string{"report_deliveries"}},
+		"report connection":     {reports, validToken, []string{"report_deliveries", "report_playback"}},
 		"no token":              {privileged, "", withoutToken},
 		"login token":           {privileged, f.issueLoginToken("tester", allRoles...), withoutToken},
 		"support token":         {privileged, f.issueAdminToken(auth.RoleSupport), withoutToken},

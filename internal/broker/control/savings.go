@@ -26,6 +26,14 @@ var _ = defineGatewayMethod(wire.MethodReportDeliveries, func(ctx context.Contex
 	return struct{}{}, c.ReportRouter.Call(ctx, deliveryShard, payword.AccountID{}, request, new(op.Outcome))
 })
 
+var _ = defineGatewayMethod(wire.MethodReportPlayback, func(ctx context.Context, c *Service, rows []op.Playback) (struct{}, *protocol.Error) {
+	if count := len(delivery.SelectPlaybackBatch(rows)); count < len(rows) {
+		return struct{}{}, protocol.Errorf(protocol.CodeTooLarge, "only %d of %d rows fit in %d bytes", count, len(rows), op.MaxPayloadSize)
+	}
+	request := &op.Request{Operation: &op.ReportPlayback{Rows: rows}}
+	return struct{}{}, c.ReportRouter.Call(ctx, deliveryShard, payword.AccountID{}, request, new(op.Outcome))
+})
+
 // validateDeliveries clears each invalid title, and refuses deliveries that exceed one operation.
 // An invalid title is no reason to refuse, because the gateway would repeat the batch forever.
 func validateDeliveries(deliveries []delivery.Delivery) *protocol.Error {

@@ -84,7 +84,9 @@ func (c *connection) verifyCredential(batch *inboundBatch) *credential {
 // request.Operator with the subject that this broker has verified.
 func (p *proposal) authorizeRequest(request *op.Request) *protocol.Error {
 	kind, definition := p.decodedBatch.connection.kind, request.Operation.Definition()
-	_, isReport := request.Operation.(*op.ReportDeliveries)
+	_, isDeliveries := request.Operation.(*op.ReportDeliveries)
+	_, isPlayback := request.Operation.(*op.ReportPlayback)
+	isReport := isDeliveries || isPlayback
 	switch {
 	case definition.Sender != op.SenderBroker:
 	case kind == kindPrivileged && !isReport:

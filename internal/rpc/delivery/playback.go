@@ -1,6 +1,7 @@
 package delivery
 
 import (
+	"context"
 	"slices"
 	"sync"
 
@@ -104,4 +105,22 @@ func (c *PlaybackCollector) ListTotals() []op.Playback {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return slices.Clone(c.total.Rows)
+}
+
+func (c *PlaybackCollector) takeRows() []op.Playback {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	rows := c.pending.Rows
+	c.pending = PlaybackTable{}
+	return rows
+}
+
+// SelectPlaybackBatch is SelectBatch for op.ReportPlayback.
+func SelectPlaybackBatch(queue []op.Playback) []op.Playback {
+	return selectPrefix(queue, func(rows []op.Playback) op.Operation { return &op.ReportPlayback{Rows: rows} })
+}
+
+// Run is like [Collector.Run].
+func (c *PlaybackCollector) Run(ctx context.Context, send func(context.Context, []op.Playback) *protocol.Error) {
+	sendBatches(ctx, c.takeRows, SelectPlaybackBatch, send)
 }

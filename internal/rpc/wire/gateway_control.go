@@ -22,6 +22,8 @@ const (
 	MethodReadStatement = "ReadStatement"
 	// MethodReportDeliveries takes a list of delivery.Delivery.
 	MethodReportDeliveries = "ReportDeliveries"
+	// MethodReportPlayback takes a list of op.Playback.
+	MethodReportPlayback = "ReportPlayback"
 )
 
 // StatementQuery is the argument of MethodReadStatement.

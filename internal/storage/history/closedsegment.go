@@ -14,6 +14,7 @@ type ClosedSegment struct {
 	accounts   []closedAccount
 	items      itemLog
 	deliveries []op.Delivery
+	playback   []op.Playback
 }
 
 type closedAccount struct {
@@ -32,7 +33,10 @@ func (r *Recorder) captureSegmentLocked() *ClosedSegment {
 		id, balance := snapshot.ReadBalanceAt(accountIndex)
 		accounts[row] = closedAccount{id, SumBalance(balance), active.chains[row]}
 	}
-	return &ClosedSegment{Segment: r.catalog.Open, Erasures: r.catalog.Erasures, accounts: accounts, items: r.items, deliveries: r.deliveries.Rows}
+	return &ClosedSegment{
+		Segment: r.catalog.Open, Erasures: r.catalog.Erasures, accounts: accounts, items: r.items,
+		deliveries: r.deliveries.Rows, playback: r.playback.Rows,
+	}
 }
 
 // HasReferences reports whether an item has a reference, and so may have a note.
@@ -47,7 +51,7 @@ func (s *ClosedSegment) HasReferences() bool {
 
 // BuildRecords returns the content of the segment's file, on any goroutine.
 func (s *ClosedSegment) BuildRecords() []Record {
-	records := make([]Record, len(s.accounts), len(s.accounts)+1)
+	records := make([]Record, len(s.accounts), len(s.accounts)+2)
 	rows := make(map[payword.AccountID]int, len(records))
 	for row, account := range s.accounts {
 		records[row], rows[account.id] = Record{Account: account.id, ClosingTotal: account.closingTotal, Chains: account.chains}, row
@@ -56,10 +60,18 @@ func (s *ClosedSegment) BuildRecords() []Record {
 		record := &records[rows[account]]
 		record.Items = append(record.Items, item)
 	}
-	if row, found := rows[deliveryAccount]; found {
-		records[row].Deliveries = s.deliveries
-	} else if len(s.deliveries) > 0 {
-		records = append(records, Record{Account: deliveryAccount, Deliveries: s.deliveries})
+	editRecord := func(account payword.AccountID) *Record {
+		if row, found := rows[account]; found {
+			return &records[row]
+		}
+		records = append(records, Record{Account: account})
+		return &records[len(records)-1]
+	}
+	if len(s.deliveries) > 0 {
+		editRecord(deliveryAccount).Deliveries = s.deliveries
+	}
+	if len(s.playback) > 0 {
+		editRecord(playbackAccount).Playback = s.playback
 	}
 	return records
 }

@@ -11,6 +11,10 @@ import (
 // deliveryAccount is the key of the record that holds a segment's deliveries.
 var deliveryAccount payword.AccountID
 
+// playbackAccount is the key of the record that holds a segment's playback. Records have no size, so a field that
+// files before op.Version5 lack can only be in a record that they lack too. An account's ID is a hash, and never this text.
+var playbackAccount = payword.AccountID([]byte("playback reports"))
+
 // DayPayments sums the redemptions of one shard on one UTC day.
 type DayPayments struct {
 	// Day counts from the Unix epoch.
@@ -46,20 +50,22 @@ type Usage struct {
 	// Deliveries maps a day to a list in the encoding of op.ReportDeliveries,
 	// which is much faster to transfer than JSON.
 	Deliveries map[int64][]byte
+	// Playback may have several rows for one audience and day.
+	Playback map[int64][]op.Playback
 	// Gaps lists the times whose files are unreadable.
 	Gaps []Gap
 }
 
-// ReadUsage returns the usage from firstDay to lastDay. Deliveries reach back only
-// as far as the catalog's segments.
+// ReadUsage returns the usage from firstDay to lastDay. Deliveries and Playback reach back
+// only as far as the catalog's segments.
 func (r *DurableRecorder) ReadUsage(firstDay, lastDay int64) *Usage {
 	r.mutex.Lock()
-	catalog, open := r.catalog, slices.Clone(r.deliveries.Rows)
+	catalog, open := r.catalog, Record{Deliveries: slices.Clone(r.deliveries.Rows), Playback: slices.Clone(r.playback.Rows)}
 	payments := addPayments(catalog.Payments, r.getOpenPaymentsLocked())
 	r.mutex.Unlock()
 	_ = r.Flush() // a failure shows as a gap
 
-	usage, tables := &Usage{Deliveries: map[int64][]byte{}}, map[int64][]op.Delivery{}
+	usage, tables := &Usage{Deliveries: map[int64][]byte{}, Playback: map[int64][]op.Playback{}}, map[int64][]op.Delivery{}
 	for _, day := range payments {
 		if firstDay <= day.Day && day.Day <= lastDay {
 			usage.Payments = append(usage.Payments, day)
@@ -70,18 +76,42 @@ func (r *DurableRecorder) ReadUsage(firstDay, lastDay int64) *Usage {
 		if day < firstDay || day > lastDay {
 			continue
 		}
-		if segment == catalog.Open {
-			tables[day] = append(tables[day], open...)
-		} else if record, err := r.Store.FindRecord(segment, deliveryAccount); err != nil {
-			usage.Gaps = append(usage.Gaps, newUnreadableGap(segment))
-		} else if record != nil {
-			tables[day] = append(tables[day], record.Deliveries...)
+		reports, err := open, error(nil)
+		if segment != catalog.Open {
+			reports, err = r.readReports(segment)
 		}
+		if err != nil {
+			usage.Gaps = append(usage.Gaps, newUnreadableGap(segment))
+			continue
+		}
+		tables[day] = append(tables[day], reports.Deliveries...)
+		usage.Playback[day] = append(usage.Playback[day], reports.Playback...)
 	}
 	for day, deliveries := range tables {
 		usage.Deliveries[day] = codec.Append(nil, &op.ReportDeliveries{Deliveries: deliveries})
 	}
 	return usage
+}
+
+// readReports returns the Deliveries and the Playback of a closed segment.
+func (r *DurableRecorder) readReports(segment Segment) (reports Record, err error) {
+	for _, account := range []payword.AccountID{deliveryAccount, playbackAccount} {
+		record, err := r.Store.FindRecord(segment, account)
+		if err != nil {
+			return reports, err
+		}
+		if record != nil {
+			reports.Deliveries = append(reports.Deliveries, record.Deliveries...)
+			reports.Playback = append(reports.Playback, record.Playback...)
+		}
+	}
+	return reports, nil
+}
+
+func (r *Recorder) recordPlayback(encoded []byte) {
+	var report op.ReportPlayback
+	_ = codec.Decode(encoded, &report) // the ledger has just encoded it
+	r.playback.Add(report.Rows...)
 }
 
 func (r *Recorder) getOpenPaymentsLocked() DayPayments {

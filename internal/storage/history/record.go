@@ -93,6 +93,8 @@ type Record struct {
 	Items []Item
 	// Deliveries is empty except in the record of deliveryAccount.
 	Deliveries []op.Delivery
+	// Playback is encoded only in the record of playbackAccount.
+	Playback []op.Playback
 }
 
 // Transcode implements the binary encoding.
@@ -104,6 +106,9 @@ func (r *Record) Transcode(c *codec.Codec) {
 		r.Items[index].transcode(c)
 	}
 	op.TranscodeDeliveries(c, &r.Deliveries)
+	if r.Account == playbackAccount {
+		op.TranscodePlayback(c, &r.Playback)
+	}
 }
 
 // SumBalance returns an account's total: all classes plus escrow, less debt.

@@ -72,6 +72,7 @@ type segmentContent struct {
 	// payments has no Day.
 	payments   DayPayments
 	deliveries delivery.Table
+	playback   delivery.PlaybackTable
 }
 
 // NewRecorder returns the empty shard id of a cluster of shardCount shards.
@@ -173,6 +174,9 @@ func (r *Recorder) recordEvent(event *ledger.Event, observer func(*ledger.Event)
 		// It moves credit within the account's total.
 	case ledger.EventDeliveries:
 		r.recordDeliveries(event.Note)
+		return
+	case ledger.EventPlayback:
+		r.recordPlayback(event.Note)
 		return
 	case ledger.EventSpilled:
 		if r.OnSpill != nil {

@@ -42,6 +42,7 @@ type trailer struct {
 	items      itemLog
 	payments   DayPayments
 	deliveries []op.Delivery
+	playback   []op.Playback
 }
 
 // Snapshot captures the state. The caller must call Release.
@@ -50,7 +51,7 @@ func (r *Recorder) Snapshot() *Snapshot {
 	defer r.mutex.Unlock()
 	active := r.totals.flush()
 	active.chains = slices.Clone(active.chains) // indexes is append-only
-	return &Snapshot{r.Ledger.Snapshot(), trailer{r.catalog, active, r.items, r.payments, slices.Clone(r.deliveries.Rows)}}
+	return &Snapshot{r.Ledger.Snapshot(), trailer{r.catalog, active, r.items, r.payments, slices.Clone(r.deliveries.Rows), slices.Clone(r.playback.Rows)}}
 }
 
 // Report is [ledger.Snapshot.Report] with the times of the shard's losses.
@@ -134,6 +135,10 @@ func (t *trailer) Transcode(c *codec.Codec) {
 	t.payments.transcode(c)
 	op.TranscodeDeliveries(c, &t.deliveries)
 	c.Uint32(&t.items.count)
+	// Only a shard from op.Version5 on has these rows.
+	if c.HasSuffix(len(t.playback) > 0) {
+		op.TranscodePlayback(c, &t.playback)
+	}
 }
 
 func transcodeTime(c *codec.Codec, value *time.Time) {
@@ -166,5 +171,6 @@ func (r *Recorder) Restore(input io.Reader) error {
 	}
 	r.catalog, r.segmentContent = t.catalog, segmentContent{totals: newTotalsTable(t.active), items: t.items, payments: t.payments}
 	r.deliveries.Add(t.deliveries...)
+	r.playback.Add(t.playback...)
 	return nil
 }
