@@ -430,6 +430,7 @@ paths:
       - {name: from, in: query, schema: {type: string, format: date, description: 'By default, 29 days before `to`.'}}
       - {name: to, in: query, schema: {type: string, format: date, description: 'By default, today in UTC.'}}
       - {name: by, in: query, schema: {type: string, enum: [day, title, 'day,title'], default: day}}
+      - {name: compare, in: query, schema: {type: string, enum: [group, day, platform, network], default: group, description: The label by which `groups` is divided.}}
       - {name: cdn_price, in: query, schema: {type: number, default: 0.01, description: For one GB.}}
       - {name: credit_value, in: query, schema: {type: number, default: 0, description: What one credit costs in the same currency.}}
       responses:
@@ -1057,26 +1058,53 @@ components:
     Savings:
       type: object
       additionalProperties: false
-      required: [from, to, by, cdn_price, credit_value, rows, total, gaps]
+      required: [from, to, by, compare, cdn_price, credit_value, rows, total, groups, gaps]
       properties:
         from: {type: string, format: date}
         to: {type: string, format: date}
         by: {type: string}
+        compare: {type: string}
         cdn_price: {type: number}
         credit_value: {type: number}
         rows: {type: array, items: {$ref: '#/components/schemas/SavingsRow'}}
         total: {$ref: '#/components/schemas/SavingsRow'}
+        groups: {type: array, items: {$ref: '#/components/schemas/SavingsGroup'}}
         gaps: {type: array, items: {type: object}, description: As in a statement.}
+    SavingsGroup:
+      type: object
+      description: The sums of the unverified playback reports of one rollout group.
+      additionalProperties: false
+      required: [group, play_ms, rebuffer_ms, startup_ms, startup_count, measured_ms, played_bytes, low_buffer_ms, stall_count,
+        origin_bytes, peer_bytes, local_bytes, turn_bytes, direct_pair_count, turn_pair_count, failed_pair_count]
+      properties:
+        label: {type: string, description: 'The date, platform or network that `compare` selects.'}
+        group: {type: string, enum: [peers, control]}
+        play_ms: {type: integer, format: int64}
+        rebuffer_ms: {type: integer, format: int64}
+        startup_ms: {type: integer, format: int64}
+        startup_count: {type: integer, format: int64}
+        measured_ms: {type: integer, format: int64, description: 'The part of `play_ms` that the next three fields cover.'}
+        played_bytes: {type: integer, format: int64}
+        low_buffer_ms: {type: integer, format: int64}
+        stall_count: {type: integer, format: int64}
+        origin_bytes: {type: integer, format: int64}
+        peer_bytes: {type: integer, format: int64}
+        local_bytes: {type: integer, format: int64}
+        turn_bytes: {type: integer, format: int64}
+        direct_pair_count: {type: integer, format: int64}
+        turn_pair_count: {type: integer, format: int64}
+        failed_pair_count: {type: integer, format: int64}
     SavingsRow:
       type: object
       additionalProperties: false
-      required: [peer_bytes, origin_bytes, reported_peer_bytes, paid_chunks, credit_paid, saved, net_saved]
+      required: [peer_bytes, origin_bytes, reported_peer_bytes, turn_bytes, paid_chunks, credit_paid, saved, net_saved]
       properties:
         date: {type: string, format: date}
         title: {type: string}
         peer_bytes: {type: integer, format: int64}
         origin_bytes: {type: integer, format: int64}
         reported_peer_bytes: {type: integer, format: int64}
+        turn_bytes: {type: integer, format: int64, description: 'The part of `peer_bytes` that was relayed, and saves nothing.'}
         paid_chunks: {type: integer, format: int64}
         credit_paid: {type: integer, format: int64}
         saved: {type: number}

@@ -41,9 +41,10 @@ func (g Grouping) selectKey(date, title string) (key [2]string) {
 // Query selects a report.
 type Query struct {
 	// From and To are UTC dates, and both are included.
-	From string   `json:"from"`
-	To   string   `json:"to"`
-	By   Grouping `json:"by"`
+	From    string     `json:"from"`
+	To      string     `json:"to"`
+	By      Grouping   `json:"by"`
+	Compare Comparison `json:"compare"`
 	// CDNPrice is for 10^9 bytes, and CreditValue for one credit, in any one currency.
 	CDNPrice    float64 `json:"cdn_price"`
 	CreditValue float64 `json:"credit_value"`
@@ -78,5 +79,6 @@ func ParseQuery(parameters url.Values, now time.Time) (query Query, err error) {
 	if query.By = cmp.Or(Grouping(parameters.Get("by")), ByDay); query.By != ByDay && query.By != ByTitle && query.By != ByDayAndTitle {
 		err = errors.Join(err, fmt.Errorf("by is %q, expected %q, %q or %q", query.By, ByDay, ByTitle, ByDayAndTitle))
 	}
-	return query, err
+	query.Compare = cmp.Or(Comparison(parameters.Get("compare")), CompareGroups)
+	return query, errors.Join(err, query.Compare.validate())
 }

@@ -34,6 +34,8 @@ type Report struct {
 	// Rows is in order of date, and then of falling PeerBytes.
 	Rows  []Row `json:"rows"`
 	Total Row   `json:"total"`
+	// Groups compares the playback of the accounts in the rollout with that of the others.
+	Groups []GroupRow `json:"groups"`
 	// Gaps lists the times whose titles and origin bytes are unreadable.
 	Gaps []history.Gap `json:"gaps"`
 }
@@ -48,11 +50,14 @@ type Row struct {
 	PeerBytes         int64 `json:"peer_bytes"`
 	OriginBytes       int64 `json:"origin_bytes"`
 	ReportedPeerBytes int64 `json:"reported_peer_bytes"`
+	// TURNBytes is the part of PeerBytes that TURN servers have relayed, which saves nothing. Reports give
+	// only its share of each day.
+	TURNBytes int64 `json:"turn_bytes"`
 	// PaidChunks and CreditPaid come from the ledger, and are divided among a day's
 	// titles by ReportedPeerBytes. CreditPaid is in micro-credits, net of fees.
 	PaidChunks int64 `json:"paid_chunks"`
 	CreditPaid int64 `json:"credit_paid"`
-	// Saved is the CDN's price of PeerBytes, and NetSaved is that less the value of CreditPaid.
+	// Saved is the CDN's price of PeerBytes less TURNBytes, and NetSaved is that less the value of CreditPaid.
 	Saved    float64 `json:"saved"`
 	NetSaved float64 `json:"net_saved"`
 }
@@ -61,13 +66,14 @@ func (r *Row) add(other *Row) {
 	r.PeerBytes += other.PeerBytes
 	r.OriginBytes += min(other.OriginBytes, math.MaxInt64-r.OriginBytes)
 	r.ReportedPeerBytes += min(other.ReportedPeerBytes, math.MaxInt64-r.ReportedPeerBytes)
+	r.TURNBytes += other.TURNBytes
 	r.PaidChunks += other.PaidChunks
 	r.CreditPaid += other.CreditPaid
 }
 
 func (r *Row) setPrices(query *Query) {
 	roundMoney := func(amount float64) float64 { return math.Round(amount*1e6) / 1e6 }
-	r.Saved = roundMoney(float64(r.PeerBytes) / bytesPerGB * query.CDNPrice)
+	r.Saved = roundMoney(float64(r.PeerBytes-r.TURNBytes) / bytesPerGB * query.CDNPrice)
 	r.NetSaved = roundMoney(r.Saved - float64(r.CreditPaid)/microCreditsPerCredit*query.CreditValue)
 }
 
@@ -75,6 +81,7 @@ func (r *Row) setPrices(query *Query) {
 type day struct {
 	paidChunks, creditPaid int64
 	deliveries             delivery.Table
+	playback               []op.Playback
 }
 
 // BuildReport combines the usage of all shards.
@@ -89,6 +96,9 @@ func BuildReport(query Query, shards []*history.Usage) (*Report, error) {
 		for _, payments := range usage.Payments {
 			editDay(payments.Day).paidChunks += payments.TokenCount
 			editDay(payments.Day).creditPaid += payments.Earned
+		}
+		for number, rows := range usage.Playback {
+			editDay(number).playback = append(editDay(number).playback, rows...)
 		}
 		for number, encoded := range usage.Deliveries {
 			var decoded op.ReportDeliveries
@@ -115,6 +125,7 @@ func BuildReport(query Query, shards []*history.Usage) (*Report, error) {
 		report.Rows[index].setPrices(&query)
 	}
 	report.Total.setPrices(&query)
+	report.Groups = compareGroups(query.Compare, days)
 	slices.SortFunc(report.Rows, func(a, b Row) int {
 		return cmp.Or(cmp.Compare(a.Date, b.Date), cmp.Compare(b.PeerBytes, a.PeerBytes), cmp.Compare(a.Title, b.Title))
 	})
@@ -134,7 +145,9 @@ func (d *day) divideAmongTitles() (rows []Row) {
 	whole := Row{PeerBytes: d.paidChunks * manifest.ChunkSize, PaidChunks: d.paidChunks, CreditPaid: d.creditPaid}
 	if reportedKiB > 0 {
 		whole.PeerBytes = min(whole.PeerBytes, int64(min(reportedKiB, math.MaxInt64>>10)<<10))
-	} else if d.paidChunks > 0 {
+	}
+	whole.TURNBytes = d.estimateTURNBytes(whole.PeerBytes)
+	if reportedKiB == 0 && d.paidChunks > 0 {
 		rows = append(rows, whole)
 	}
 	for _, delivery := range d.deliveries.Rows {
@@ -144,7 +157,8 @@ func (d *day) divideAmongTitles() (rows []Row) {
 		}
 		rows = append(rows, Row{
 			Title: delivery.Title, OriginBytes: int64(delivery.OriginKiB << 10), ReportedPeerBytes: int64(delivery.PeerKiB << 10),
-			PeerBytes: findShare(whole.PeerBytes), PaidChunks: findShare(whole.PaidChunks), CreditPaid: findShare(whole.CreditPaid),
+			PeerBytes: findShare(whole.PeerBytes), TURNBytes: findShare(whole.TURNBytes),
+			PaidChunks: findShare(whole.PaidChunks), CreditPaid: findShare(whole.CreditPaid),
 		})
 		cumulativeKiB += delivery.PeerKiB
 	}

@@ -34,13 +34,13 @@ func TestLedgerLimitsWhatViewersReport(t *testing.T) {
 		{Payments: []history.DayPayments{{Day: 0, TokenCount: 3000, Earned: 270_000}}},
 	}
 	for parameters, expected := range map[string]string{
-		"by=day,title&cdn_price=10&credit_value=2": `1970-01-01,a,614400000,1024,614400000,3000,270000,6.144,5.604
-1970-01-01,'=b,204800000,2048,204800000,1000,90000,2.048,1.868
-1970-01-02,a,1048576000,0,1125899906842624,4000,360000,10.48576,9.76576
-1970-01-03,,2621440,0,0,10,900,0.026214,0.024414
+		"by=day,title&cdn_price=10&credit_value=2": `1970-01-01,a,614400000,1024,614400000,3000,270000,6.144,5.604,0
+1970-01-01,'=b,204800000,2048,204800000,1000,90000,2.048,1.868,0
+1970-01-02,a,1048576000,0,1125899906842624,4000,360000,10.48576,9.76576,0
+1970-01-03,,2621440,0,0,10,900,0.026214,0.024414,0
 `,
-		"cdn_price=0":          "1970-01-01,,819200000,3072,819200000,4000,360000,0,0\n1970-01-02,,1048576000,0,1125899906842624,4000,360000,0,0\n1970-01-03,,2621440,0,0,10,900,0,0\n",
-		"by=title&cdn_price=0": ",a,1662976000,1024,1125900521242624,7000,630000,0,0\n,'=b,204800000,2048,204800000,1000,90000,0,0\n,,2621440,0,0,10,900,0,0\n",
+		"cdn_price=0":          "1970-01-01,,819200000,3072,819200000,4000,360000,0,0,0\n1970-01-02,,1048576000,0,1125899906842624,4000,360000,0,0,0\n1970-01-03,,2621440,0,0,10,900,0,0,0\n",
+		"by=title&cdn_price=0": ",a,1662976000,1024,1125900521242624,7000,630000,0,0,0\n,'=b,204800000,2048,204800000,1000,90000,0,0,0\n,,2621440,0,0,10,900,0,0,0\n",
 	} {
 		var output strings.Builder
 		report := testutil.Must(BuildReport(testutil.Must(parseQuery(parameters)), shards))
@@ -52,7 +52,7 @@ func TestLedgerLimitsWhatViewersReport(t *testing.T) {
 }
 
 func TestInvalidQueriesNameTheirParameter(t *testing.T) {
-	for _, parameters := range []string{"from=3/1/2027", "to=yesterday", "from=1970-02-01", "by=week", "cdn_price=0,02", "cdn_price=NaN", "credit_value=-1"} {
+	for _, parameters := range []string{"from=3/1/2027", "to=yesterday", "from=1970-02-01", "by=week", "compare=title", "cdn_price=0,02", "cdn_price=NaN", "credit_value=-1"} {
 		name, _, _ := strings.Cut(parameters, "=")
 		if _, err := parseQuery(parameters); err == nil || !strings.HasPrefix(err.Error(), name) {
 			t.Errorf("ParseQuery(%s) returned %v, expected an error about %s", parameters, err, name)
