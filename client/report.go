@@ -6,8 +6,8 @@ import (
 	"github.com/novellastream/chunkpay/protocol"
 )
 
-// Report adds a player's statistics to the next frame, and forces none. Outside a swarm, that
-// is the answer to the gateway's heartbeat, or a last frame that Close or Suspend sends.
+// Report adds a player's statistics to the next frame, which outside a swarm is the answer to the gateway's
+// heartbeat. It forces a frame only at Close or Suspend, and only for a stall or for the client's first report.
 func (c *Client) Report(report Report) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -17,15 +17,18 @@ func (c *Client) Report(report Report) {
 func (s *swarm) appendReport(frame []byte) []byte {
 	if s.report != (Report{Platform: s.report.Platform}) {
 		frame = protocol.AppendMessage(frame, 0, (*protocol.PackedReport)(&s.report))
+		s.hasSentReport = true
 	}
 	s.report, s.reportDeadline = Report{}, time.Time{}
 	return s.appendOutcomes(frame)
 }
 
-// flushLastReport precedes the end of a connection. A viewer outside a swarm has no other reason for a last
-// frame, so its short sessions would be missing from the comparison with the viewers that use peers.
+// flushLastReport precedes the end of a connection. Most viewers send no last frame, so their last minute goes unreported.
+// That must hide neither a stall that has made the viewer leave, nor a short session without peers.
 func (c *Client) flushLastReport(now time.Time) {
-	if s := &c.swarm; s.published.Title == "" && s.report.PlayMillis+s.report.RebufferMillis > 0 && c.connection.isLoggedIn() {
+	s := &c.swarm
+	isFirst := s.report.PlayMillis > 0 && !s.hasSentReport
+	if (s.report.RebufferMillis > 0 || isFirst) && c.connection.isLoggedIn() {
 		s.reportDeadline = now
 	}
 }

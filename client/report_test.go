@@ -28,3 +28,31 @@ func TestReportIsSentWhileItsTitleIsAnnounced(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAStallOrAFirstReportIsWorthALastFrame(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		hasReported   bool
+		last          Report
+		expectedCount int
+	}{
+		"first report": {false, Report{PlayMillis: 1}, 1},
+		"later report": {true, Report{PlayMillis: 1}, 0},
+		"later stall":  {true, Report{RebufferMillis: 1}, 1},
+		"no playback":  {false, Report{Platform: protocol.PlatformWatch}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulated(t, func(t *testing.T, f *fixture) {
+				client := f.startClient("alice")
+				if testCase.hasReported {
+					client.Report(Report{PlayMillis: 1})
+				}
+				testutil.Must(client.GetBalance(t.Context()))
+				f.takeFrames("alice")
+				client.Report(testCase.last)
+				testutil.RequireNoError(t, client.Close(t.Context()))
+				completeExchange()
+				testutil.RequireEqual(t, "last frames", len(f.takeFrames("alice")), testCase.expectedCount)
+			})
+		})
+	}
+}

@@ -46,4 +46,5 @@ func (c *Client) closePairs(now time.Time, abandoned bool) {
 	c.earner.closePayees(now)
 	c.retireHandles(now)
 	c.redeemer.flush(now)
+	c.flushLastReport(now)
 }

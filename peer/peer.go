@@ -147,6 +147,9 @@ func (p *Peer) Close(ctx context.Context) error {
 	if !hasConnection {
 		return nil
 	}
+	p.mutex.Lock()
+	p.sendReportLocked()
+	p.mutex.Unlock()
 	return p.leaveConnection(ctx)
 }
 

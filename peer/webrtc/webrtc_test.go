@@ -74,6 +74,7 @@ func TestStreamCarriesChunksInBothDirections(t *testing.T) {
 	downloader, uploader, _ := connectPair(t, newTransport(t, webrtc.Config{}))
 	checkTransfer(t, downloader, uploader, 1)
 	checkTransfer(t, uploader, downloader, 1<<20+17)
+	testutil.RequireEqual(t, "UsesTURN", downloader.(peer.RelayedConn).UsesTURN(), false)
 }
 
 func TestBytesWrittenBeforeCloseArrive(t *testing.T) {
@@ -167,6 +168,22 @@ func TestRelayOnlyUsesTURN(t *testing.T) {
 		t.Errorf("offer has candidates other than relays:\n%s", offer)
 	}
 	checkTransfer(t, uploader, downloader, 256<<10)
+}
+
+func TestBothEndsKnowOfTheRelayOfOne(t *testing.T) {
+	relayed := newTransport(t, webrtc.Config{RelayOnly: true, ICEServers: startTURNServer(t, 0)})
+	direct := newTransport(t, webrtc.Config{})
+	for _, ends := range [][2]*webrtc.Transport{{relayed, direct}, {direct, relayed}} {
+		offer, connect, err := ends[0].Offer(t.Context())
+		testutil.RequireNoError(t, err)
+		answer, accept, err := ends[1].Answer(t.Context(), offer)
+		testutil.RequireNoError(t, err)
+		time.Sleep(300 * time.Millisecond) // The uploader's checks arrive before its answer, which has the type of its candidates.
+		for _, conn := range []peer.Conn{testutil.Must(connect(answer)), testutil.Must(accept())} {
+			t.Cleanup(func() { conn.Close() })
+			testutil.RequireEqual(t, "UsesTURN", conn.(peer.RelayedConn).UsesTURN(), true)
+		}
+	}
 }
 
 func TestInvalidInputIsRefused(t *testing.T) {

@@ -131,7 +131,7 @@ export class Cluster {
     for (const url of adminUrls) {
       const [response] = await once(get(`${url}/metrics`, { ca }), "response");
       const line = (await text(response)).split("\n").find((line) => line.startsWith(`chunkpay_gateway_${name} `));
-      sum += Number(line.split(" ")[1]);
+      sum += Number(line?.split(" ")[1] ?? 0);
     }
     return sum;
   }

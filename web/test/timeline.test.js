@@ -21,3 +21,26 @@ test("a segment becomes due although the position stands still", (t) => {
   nowMs = 7000;
   assert.equal(getSlackSeconds(), 1);
 });
+
+test("the played track is the last one that was requested for the position", () => {
+  const timeline = new Timeline();
+  timeline.media = { currentTime: 0, buffered: { length: 0 } };
+  const [low, high, audio] = [{ kind: "video" }, { kind: "video" }, { kind: "audio" }];
+  const request = (track, startSeconds) => timeline.recordRequest({ track, startSeconds }, startSeconds);
+  const findTrack = (currentTime) => Object.assign(timeline.media, { currentTime }) && timeline.playedTrack;
+  request(audio, 0);
+  request(low, 0);
+  request(high, 4);
+  request(low, 4); // The player has abandoned the request before.
+  request(high, 8);
+  request(audio, 8);
+  for (const [seconds, track] of [
+    [0, low],
+    [7, low],
+    [8, high],
+    [100, high],
+  ])
+    assert.equal(findTrack(seconds), track);
+  request(high, 2); // A seek has emptied the buffer.
+  assert.equal(findTrack(5), high);
+});
