@@ -382,6 +382,18 @@ describe(
             stitch(5),
           );
           await viewer.waitUntil("it shows the advert", ({ videoHeight }) => videoHeight === 90);
+          // The module's start and the pairing must not race with the advert, so the advert is slow until each is done.
+          // A pause would end the pairing.
+          const setRate = (rate) =>
+            viewer.page.evaluate((rate) => (document.querySelector("video").playbackRate = rate), rate);
+          const delayUntil = async (description, check) => {
+            await setRate(0.15);
+            await viewer.waitUntil(description, ({ statistics }) => statistics && check(statistics));
+            await setRate(1);
+          };
+          await delayUntil("it is connected", ({ connected }) => connected);
+          await viewer.waitUntil("it has buffered the advert", ({ bufferedEnd }) => bufferedEnd > 21);
+          await delayUntil("a peer delivers", ({ peerBytes }) => peerBytes > 0);
           await viewer.waitForPosition(30);
           const { peerBytes, originBytes } = await viewer.close();
           assert.ok(

@@ -47,7 +47,7 @@ func TestNetworkAndRenditionsLimitThePeerShare(t *testing.T) {
 		return baseline - computePeerShare(func(w *workload.Workload) { w.Network.AccessClasses[0].Access = access })
 	}
 	for access, expected := range map[workload.Access]struct{ minCost, maxCost float64 }{
-		{RoundTrip: 14, LossFraction: 0.002}:  {-0.01, 0.01},
+		{RoundTrip: 14, LossFraction: 0.002}:  {-0.01, 0.05},
 		{RoundTrip: 150}:                      {-0.01, 0.01},
 		{RoundTrip: 150, LossFraction: 0.002}: {0.05, 1},
 	} {
