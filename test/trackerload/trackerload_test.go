@@ -7,15 +7,18 @@
 package trackerload_test
 
 import (
+	"context"
 	"flag"
+	"log/slog"
+	"net"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/shirou/gopsutil/v4/process"
 
-	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/cluster"
 	"github.com/novellastream/chunkpay/internal/cluster/clustertest"
@@ -36,6 +39,7 @@ func TestMain(m *testing.M) { clustertest.RunTests(m) }
 // run is a load on a cluster.
 type run struct {
 	*cluster.Cluster
+	network *mtls.Network
 	drivers []*driver
 	// running ends after the last join.
 	running sync.WaitGroup
@@ -44,11 +48,13 @@ type run struct {
 // startRun returns at the first join.
 func startRun(t testing.TB, size load) *run {
 	r := &run{Cluster: clustertest.Start(t, cluster.Options{Executable: *executableFlag, BrokerCount: *brokerCountFlag, GatewayCount: 1})}
-	network := testutil.Must(mtls.LoadNetwork(r.Config, cluster.Gateway(1)))
+	r.network = testutil.Must(mtls.LoadNetwork(r.Config, cluster.Gateway(1)))
 	for index := range size.gatewayCount {
 		d := newDriver(wire.Route(index), size)
 		d.shardCount = r.Config.ShardCount
-		d.router = router.Connect(r.Config, network, router.Options{Trackers: d, Deliver: d.finishReads, FlushDelay: tickInterval})
+		d.router = router.Connect(r.Config, r.network, router.Options{
+			Trackers: d, Deliver: d.finishReads, FlushDelay: tickInterval, Logger: slog.New(slog.DiscardHandler),
+		})
 		t.Cleanup(d.router.Close)
 		t.Cleanup(d.stop)
 		r.drivers = append(r.drivers, d)
@@ -145,9 +151,9 @@ func runBenchmark(b *testing.B, size load, killAt time.Duration) {
 	b.ReportMetric((endSeconds-startSeconds)/steadyTime.Seconds(), "broker-cores")
 	b.ReportMetric(residentMiB, "broker-MiB")
 	var killedID uint16
-	var isLedByKilled map[uint16]bool
+	var ledShards []uint16
 	if killAt > 0 {
-		killedID, isLedByKilled = r.killTitleBroker(b)
+		killedID, ledShards = r.killTitleBroker(b)
 	}
 	r.finish(b)
 
@@ -165,7 +171,7 @@ func runBenchmark(b *testing.B, size load, killAt time.Duration) {
 	b.ReportMetric(findQuantile(sum.reads, 0.99, isSteady), "read-p99-ms")
 	b.ReportMetric(findQuantile(sum.reads, 1, isSteady), "read-max-ms")
 	if killAt > 0 {
-		keepsLeader := func(t timing) bool { return !isSteady(t) && !isLedByKilled[t.shard] }
+		keepsLeader := func(t timing) bool { return !isSteady(t) && !slices.Contains(ledShards, t.shard) }
 		b.ReportMetric(findQuantile(sum.searches, 0.99, func(t timing) bool { return !isSteady(t) }), "kill-search-p99-ms")
 		b.ReportMetric(findQuantile(sum.reads, 0.99, keepsLeader), "kill-read-p99-ms")
 		b.ReportMetric(findQuantile(sum.reads, 1, keepsLeader), "kill-read-max-ms")
@@ -174,13 +180,21 @@ func runBenchmark(b *testing.B, size load, killAt time.Duration) {
 }
 
 // killTitleBroker returns the broker of the title's tracker, and the shards that now need an election.
-func (r *run) killTitleBroker(t testing.TB) (brokerID uint16, isLed map[uint16]bool) {
+func (r *run) killTitleBroker(t testing.TB) (brokerID uint16, ledShards []uint16) {
 	d := r.drivers[0]
 	d.update(func() { brokerID = d.client.SelectTitleTracker(title).BrokerID() })
-	isLed = make(map[uint16]bool)
-	for _, shard := range testutil.Must(testutil.Must(adminclient.New(r.Config, "")).GetStatus(t.Context())).Shards {
-		isLed[shard.Shard] = shard.Leader == brokerID
+	node := testutil.Must(r.Config.FindNode(cluster.Broker(brokerID)))
+	observer := router.New(router.Options{
+		ShardCount: r.Config.ShardCount, Addresses: []string{node.Address},
+		Dial: func(ctx context.Context, _ string) (net.Conn, error) {
+			return r.network.DialBroker(ctx, node, wire.BatchProtocol)
+		},
+	})
+	defer observer.Close()
+	// A broker that is short of CPU may have handed over all its shards.
+	for start := time.Now(); len(ledShards) == 0 && time.Since(start) < time.Second; time.Sleep(tickInterval) {
+		ledShards = observer.ListServedShards()
 	}
 	testutil.RequireNoError(t, r.Kill(cluster.Broker(brokerID)))
-	return brokerID, isLed
+	return brokerID, ledShards
 }

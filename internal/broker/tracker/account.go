@@ -2,9 +2,9 @@ package tracker
 
 import (
 	"time"
+	"unsafe"
 
 	"github.com/novellastream/chunkpay/payword"
-	"github.com/novellastream/chunkpay/protocol"
 )
 
 // account is the state that the members of one account share. It outlives them by at
@@ -21,8 +21,9 @@ type account struct {
 	listedCount, preferredCount uint8
 	// isQueued is true while the account is in accountTable.expiryQueue.
 	isQueued bool
-	// reachability and addressLabel are those of its last announcement.
-	reachability protocol.Reachability
+	// nextCandidateIndex is the element of candidates that the next introduction overwrites.
+	nextCandidateIndex uint8
+	// addressLabel is that of its last announcement.
 	addressLabel uint32
 	memberCount  int32
 	// idleSince is when memberCount last became 0.
@@ -32,6 +33,9 @@ type account struct {
 	id             payword.AccountID
 	candidates     candidateLog
 }
+
+// Accounts take most of a tracker's memory, and the allocator's next size is 256.
+const _ = 240 - unsafe.Sizeof(account{})
 
 // computeActiveTime returns the time for which the account has had members, less the time
 // for which it has had none.

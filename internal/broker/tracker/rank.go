@@ -81,13 +81,18 @@ func (a *account) hasWindowRoom(now time.Duration) bool {
 // computeCreditLimit returns the most spare capacity that the tracker believes of a, in kbit/s.
 func (a *account) computeCreditLimit() float64 {
 	netWeight := a.computeNetWeight()
-	limit := (initialCreditedKbps + creditedKbpsGrowth*max(netWeight, 0)) / (1 + max(-netWeight, 0)/unusedWeight)
-	return min(limit, maxSpareKbps)
+	if netWeight < 0 {
+		return initialCreditedKbps / (1 - netWeight/unusedWeight)
+	}
+	return min(initialCreditedKbps+creditedKbpsGrowth*netWeight, maxSpareKbps)
 }
 
 // computeCreditedKbps returns spareKbps of a listed member, up to its share of accountKbps.
 func (m *Member) computeCreditedKbps(spareKbps uint32, accountKbps float64) float64 {
-	return min(float64(spareKbps), accountKbps/float64(m.account.listedCount))
+	if m.account.listedCount > 1 {
+		accountKbps /= float64(m.account.listedCount)
+	}
+	return min(float64(spareKbps), accountKbps)
 }
 
 // recordIntroduction counts an introduction of a. isOfferExpected also makes it unresolved.
@@ -136,7 +141,7 @@ func (r rank) encodeSortKey(index int) uint64 {
 
 // rankHolder returns the rank of an uploader that holds the next chunk of requester.
 func rankHolder(uploader, requester *Member, path route, now time.Duration) rank {
-	introductionCount := float64(max(uploader.account.introducedUntil-now, 0)) / float64(introductionDecay)
+	introductionCount := float64(max(uploader.account.introducedUntil-now, 0)) * (1 / float64(introductionDecay))
 	creditedKbps := uploader.computeCreditedKbps(path.spareKbps, uploader.account.computeCreditLimit())
 	score := creditedKbps * path.computeScoreFactor(uploader, requester) / (1 + introductionCount)
 	return rank{classifyHolder(uploader.account, path, creditedKbps, requester.account, now), score}

@@ -44,6 +44,8 @@ type reputation struct {
 	// positiveWeight, negativeWeight and standing are the result of the last evaluation.
 	positiveWeight, negativeWeight float32
 	standing                       protocol.Standing
+	// reachability is that of its last announcement, which decides what a vote is evidence of.
+	reachability protocol.Reachability
 	// openWeight is the net weight of the votes that tested the filter of its NAT.
 	openWeight float32
 	// positiveCastCount and negativeCastCount count its votes that other accounts hold.
@@ -197,27 +199,24 @@ func (t *Tracker) RecordOutcome(reporter *Member, outcome protocol.Outcome, now 
 
 // candidateLog holds fingerprints of the accounts that were last introduced to one account.
 // It covers the searches that a viewer makes while an offer times out.
-type candidateLog struct {
-	// An unused element is 0.
-	fingerprints [48]uint16
-	nextIndex    uint8
-}
+// An unused element is 0.
+type candidateLog [48]uint16
 
 // computeFingerprint relies on account IDs being keyed hashes, which viewers cannot choose.
 func computeFingerprint(id payword.AccountID) uint16 {
 	return binary.LittleEndian.Uint16(id[:]) | 1<<15
 }
 
-func (l *candidateLog) addAccount(id payword.AccountID) {
-	l.fingerprints[l.nextIndex] = computeFingerprint(id)
-	l.nextIndex = (l.nextIndex + 1) % uint8(len(l.fingerprints))
+func (a *account) recordCandidate(id payword.AccountID) {
+	a.candidates[a.nextCandidateIndex] = computeFingerprint(id)
+	a.nextCandidateIndex = (a.nextCandidateIndex + 1) % uint8(len(a.candidates))
 }
 
 // takeAccount removes one entry of id, and reports whether there was one.
 func (l *candidateLog) takeAccount(id payword.AccountID) bool {
-	index := slices.Index(l.fingerprints[:], computeFingerprint(id))
+	index := slices.Index(l[:], computeFingerprint(id))
 	if index >= 0 {
-		l.fingerprints[index] = 0
+		l[index] = 0
 	}
 	return index >= 0
 }

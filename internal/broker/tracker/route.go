@@ -75,6 +75,9 @@ type classSet uint64
 
 func (s classSet) contains(class routeClass) bool { return s>>(class&63)&1 != 0 }
 
+// openClasses holds the classes of the uploaders that are believed to be open.
+const openClasses = classSet(0xf<<(protocol.NATOpen<<2)) * (1 + 1<<reclaimableClass)
+
 func classifyReachability(r protocol.Reachability) routeClass {
 	class := routeClass(r.NAT) << 2
 	if r.HasIPv4 {

@@ -233,3 +233,49 @@ func BenchmarkFindCandidatesByRoute(b *testing.B) {
 		})
 	}
 }
+
+func TestSymmetricViewerFindsEveryOpenUploaderAfterOthersHaveLeft(t *testing.T) {
+	const now, uploaderCount = 5 * time.Minute, 300
+	f := newFixture()
+	var open []protocol.PeerID
+	for index := range uploaderCount {
+		uploader := f.addRouted(8000, buildIPv4(protocol.NATPortRestricted), protocol.Locality{})
+		if index%31 == 0 {
+			uploader.reachability = buildIPv4(protocol.NATEndpointIndependent)
+			uploader.account.openWeight, uploader.account.nextEvaluationAt = 1, 2*now
+			f.Refresh(uploader, 0)
+			open = append(open, uploader.Peer)
+		}
+	}
+	// Each removal moves the last entry, and its bit, to another index.
+	for _, member := range f.members {
+		if member.Peer%2 == 1 && !slices.Contains(open, member.Peer) {
+			f.Remove(member)
+		}
+	}
+	requester := f.addRouted(0, buildIPv4(protocol.NATSymmetric), protocol.Locality{})
+	for range 50 {
+		if peers := slices.Sorted(slices.Values(f.findPeers(requester, 12, 0))); !slices.Equal(peers, open) {
+			t.Fatalf("candidates are %v, expected %v", peers, open)
+		}
+	}
+}
+
+func TestSearchesShareTheUploadersOfAnAddress(t *testing.T) {
+	f, blocked := newFixture(), protocol.Reachability{NAT: protocol.NATBlocked}
+	var index addressIndex
+	for range 3 * addressProbeCount {
+		index.addUploader(f.addRouted(0, blocked, buildLocality(5, 5, 5)))
+	}
+	for remaining := f.members; len(remaining) > 0; remaining = remaining[1:] {
+		var found []*Member
+		for len(found) < len(remaining) {
+			found = index.takeUploaders(found, 5, addressProbeCount)
+		}
+		found = found[:len(remaining)]
+		slices.SortFunc(found, func(a, b *Member) int { return int(a.Peer) - int(b.Peer) })
+		testutil.RequireEqual(t, "each uploader is found once", slices.Equal(found, remaining), true)
+		index.removeUploader(remaining[0])
+	}
+	testutil.RequireEqual(t, "remaining addresses", len(index.sole)+len(index.shared), 0)
+}

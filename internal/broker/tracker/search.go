@@ -3,6 +3,7 @@ package tracker
 import (
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/novellastream/chunkpay/internal/base/sys/prefetch"
 	"github.com/novellastream/chunkpay/protocol"
@@ -84,7 +85,8 @@ func (t *Tracker) FindCandidates(output []protocol.Candidate, requester *Member,
 		if found.rank.class == negativeWeightClass {
 			standing = protocol.StandingSuspect
 		}
-		if requester.account.candidates.addAccount(uploader.Handle.Account); isCounted {
+		requester.account.recordCandidate(uploader.Handle.Account)
+		if isCounted {
 			uploader.account.recordIntroduction(index < offeredCandidateCount && found.rank.class != fillerClass, now)
 		}
 		output = append(output, protocol.Candidate{
@@ -101,25 +103,17 @@ func (t *Tracker) FindCandidates(output []protocol.Candidate, requester *Member,
 	}
 	// Stale pointers would keep closed connections from being collected.
 	clear(s.matches)
-	s.requester, s.scan.entries = nil, nil
+	s.requester, s.scan.list = nil, nil
 	return output
 }
 
-// examineAddress examines some uploaders behind the requester's address. The next search continues after them.
+// examineAddress examines some uploaders behind the requester's address.
 func (t *Tracker) examineAddress() {
-	s, address := t.search.requester.swarm, t.search.requester.locality.Labels.Address
-	first := s.addresses[address]
-	if first == nil {
-		return
-	}
-	uploader := first
-	for range addressProbeCount {
+	var storage [addressProbeCount]*Member
+	requester := t.search.requester
+	for _, uploader := range requester.swarm.addresses.takeUploaders(storage[:0], requester.locality.Labels.Address, addressProbeCount) {
 		t.search.examineUploader(uploader)
-		if uploader = uploader.ring.next; uploader == first {
-			return
-		}
 	}
-	s.addresses[address] = uploader
 }
 
 // scanTiers adds the holders that connect to the requester with the given connectivity.
@@ -164,13 +158,13 @@ func (t *Tracker) scanTier(selected tier, addedCount int) {
 // index of list, until the search has holderGoal holders or the scan reaches a bound.
 func (t *Tracker) scanForHolders(list *uploaderList, classes classSet, holderGoal int, prefersRegion bool) {
 	s, scan := &t.search, &t.search.scan
-	scan.start(list.entries, t.random.IntN(len(list.entries)), entryFilter{
+	scan.start(list, t.random.IntN(len(list.entries)), entryFilter{
 		position: clampChunk(s.position), nextChunk: clampChunk(s.nextChunk), classes: classes,
 		regionTag: uint16(s.requester.locality.Labels.Region), prefersRegion: prefersRegion && s.requester.locality.Labels.Region != 0,
 	})
 	for remainingProbes := probesPerCandidate * holderGoal; remainingProbes > 0 && s.holderCount < holderGoal; {
 		// Each probe misses the cache, so as many as the goal needs are requested together.
-		probes := scan.takeMembers(s.probes[:0], list.members, min(remainingProbes, holderGoal-s.holderCount))
+		probes := scan.takeMembers(s.probes[:0], min(remainingProbes, holderGoal-s.holderCount))
 		if len(probes) == 0 {
 			return
 		}
@@ -178,7 +172,8 @@ func (t *Tracker) scanForHolders(list *uploaderList, classes classSet, holderGoa
 			prefetch.Value(uploader)
 		}
 		for _, uploader := range probes {
-			prefetch.Value(&uploader.account.reputation)
+			// A search reads the fields of an account up to memberCount.
+			prefetch.Memory(unsafe.Pointer(uploader.account), unsafe.Offsetof(uploader.account.memberCount))
 		}
 		for _, uploader := range probes {
 			s.examineUploader(uploader)

@@ -53,22 +53,24 @@ const (
 
 // decayingRate is one account's part of a sum that decays like demand.
 type decayingRate struct {
-	rate      float64
-	decayedAt time.Duration
+	rate float32
+	// decayedAtMillis wraps around. A rate that is 25 days old then decays once more.
+	decayedAtMillis int32
 }
 
 func (d *decayingRate) getRate(now time.Duration) float64 {
 	if d.rate == 0 {
 		return 0
 	}
-	return d.rate * computeDecayFactor(now-d.decayedAt)
+	elapsedMillis := max(int32(now.Milliseconds())-d.decayedAtMillis, 0)
+	return float64(d.rate) * computeDecayFactor(time.Duration(elapsedMillis)*time.Millisecond)
 }
 
 // addUpTo adds and returns as much of rate as keeps the total within limit.
 func (d *decayingRate) addUpTo(rate, limit float64, now time.Duration) float64 {
 	previous := d.getRate(now)
 	rate = max(min(rate, limit-previous), 0)
-	d.rate, d.decayedAt = previous+rate, now
+	d.rate, d.decayedAtMillis = float32(previous+rate), int32(now.Milliseconds())
 	return rate
 }
 

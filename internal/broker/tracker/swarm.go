@@ -16,12 +16,11 @@ type swarm struct {
 	demands map[demandScope]*demand
 	// networks lists again the uploaders that have a network. Invariant: no list is empty.
 	networks map[networkKey]*uploaderList
-	// addresses holds one uploader of each address. The others are in its ring.
-	addresses map[uint32]*Member
+	addresses addressIndex
 }
 
 func newSwarm(key wire.SwarmKey) *swarm {
-	return &swarm{key: key, networks: make(map[networkKey]*uploaderList), addresses: make(map[uint32]*Member)}
+	return &swarm{key: key, networks: make(map[networkKey]*uploaderList)}
 }
 
 type networkKey struct {
@@ -46,6 +45,7 @@ type listKind int
 const (
 	swarmList listKind = iota
 	networkList
+	addressList
 	listKindCount
 )
 
@@ -67,19 +67,36 @@ type uploaderList struct {
 	members []*Member
 	// Invariant: entries[i] belongs to members[i].
 	entries []indexEntry
+	// openSet has a bit for each index, which is set if the class of its entry is in openClasses. Many viewers
+	// can use only those few entries.
+	openSet []uint64
+}
+
+func (l *uploaderList) setEntry(slot int32, entry indexEntry) {
+	l.entries[slot] = entry
+	if word, bit := &l.openSet[slot/64], uint64(1)<<(slot%64); openClasses.contains(entry.class) {
+		*word |= bit
+	} else {
+		*word &^= bit
+	}
 }
 
 func (l *uploaderList) addMember(member *Member, kind listKind) {
 	member.slots[kind] = int32(len(l.members))
 	l.members, l.entries = append(l.members, member), append(l.entries, indexEntry{})
+	if len(l.entries) > 64*len(l.openSet) {
+		l.openSet = append(l.openSet, 0)
+	}
 }
 
 // removeMember moves the last element into the slot of member.
 func (l *uploaderList) removeMember(member *Member, kind listKind) {
 	lastIndex, slot := len(l.members)-1, member.slots[kind]
-	l.members[slot], l.entries[slot] = l.members[lastIndex], l.entries[lastIndex]
+	l.members[slot] = l.members[lastIndex]
 	l.members[slot].slots[kind] = slot
+	l.setEntry(slot, l.entries[lastIndex])
 	l.members[lastIndex] = nil
+	l.setEntry(int32(lastIndex), indexEntry{})
 	l.members, l.entries = l.members[:lastIndex], l.entries[:lastIndex]
 }
 
@@ -89,7 +106,7 @@ func (s *swarm) addUploader(member *Member, selected tier) {
 		member.account.preferredCount++
 	}
 	s.uploaders[selected].addMember(member, swarmList)
-	s.addToAddress(member)
+	s.addresses.addUploader(member)
 	key := member.getNetworkKey(selected)
 	if key.network == 0 {
 		return
@@ -106,7 +123,7 @@ func (s *swarm) removeUploader(member *Member) {
 		member.account.preferredCount--
 	}
 	s.uploaders[member.tier].removeMember(member, swarmList)
-	s.removeFromAddress(member)
+	s.addresses.removeUploader(member)
 	if list := s.findNetworkList(member, member.tier); list != nil {
 		if list.removeMember(member, networkList); len(list.members) == 0 {
 			delete(s.networks, member.getNetworkKey(member.tier))
@@ -125,42 +142,11 @@ func (s *swarm) findNetworkList(member *Member, selected tier) *uploaderList {
 
 func (s *swarm) setEntry(member *Member, entry indexEntry) {
 	if list := s.findNetworkList(member, member.tier); list != nil {
-		list.entries[member.slots[networkList]] = entry
+		list.setEntry(member.slots[networkList], entry)
 	}
 	if member.locality.Policy == protocol.PolicyRequire {
 		entry = indexEntry{}
 	}
-	s.uploaders[member.tier].entries[member.slots[swarmList]] = entry
+	s.uploaders[member.tier].setEntry(member.slots[swarmList], entry)
 }
 
-// addressRing links the listed uploaders of one address in a circle. Most addresses have one, so an
-// uploaderList for each would double the memory of a swarm.
-type addressRing struct{ previous, next *Member }
-
-func (s *swarm) addToAddress(member *Member) {
-	address := member.locality.Labels.Address
-	if address == 0 {
-		return
-	}
-	first := s.addresses[address]
-	if first == nil {
-		s.addresses[address], member.ring = member, addressRing{member, member}
-		return
-	}
-	member.ring = addressRing{first.ring.previous, first}
-	member.ring.previous.ring.next = member
-	first.ring.previous = member
-}
-
-func (s *swarm) removeFromAddress(member *Member) {
-	ring, address := member.ring, member.locality.Labels.Address
-	member.ring = addressRing{}
-	switch ring.next {
-	case nil:
-	case member:
-		delete(s.addresses, address)
-	default:
-		ring.previous.ring.next, ring.next.ring.previous = ring.next, ring.previous
-		s.addresses[address] = ring.next
-	}
-}

@@ -11,6 +11,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"time"
+	"unsafe"
 
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
@@ -90,9 +91,10 @@ type Member struct {
 	isAudience bool
 	// slots holds the member's index in each list that contains it.
 	slots [listKindCount]int32
-	// ring is zero unless the member is listed and has an address.
-	ring addressRing
 }
+
+// A Member fills two cache lines, to which the allocator aligns objects of this size.
+const _ = 128 - unsafe.Sizeof(Member{})
 
 // estimateRange extrapolates the last announcement to now. The member plays
 // chunk position and holds the chunks in [first, end).

@@ -205,7 +205,7 @@ func TestRandomOperationsKeepIndexesConsistent(t *testing.T) {
 	for _, member := range f.members {
 		current := member.swarm
 		f.Remove(member)
-		if current != nil && current.memberCount == 0 && (len(current.networks)+len(current.addresses) > 0 || slices.ContainsFunc(current.uploaders[:], func(list uploaderList) bool { return len(list.members) > 0 })) {
+		if current != nil && current.memberCount == 0 && (len(current.networks)+len(current.addresses.sole)+len(current.addresses.shared) > 0 || slices.ContainsFunc(current.uploaders[:], func(list uploaderList) bool { return len(list.members) > 0 })) {
 			t.Errorf("empty swarm has %d networks and the uploaders %v", len(current.networks), current.uploaders)
 		}
 	}
