@@ -110,7 +110,6 @@ func (c *sealingConn) writeFirstFrame(frame []byte) error {
 		return err
 	}
 	if selected != protocol.SealedSubprotocol {
-		c.isUnconfirmed.Store(false)
 		return c.UpgradeConn.WriteFrame(frame)
 	}
 	c.opener = opener
@@ -142,14 +141,16 @@ func (c *sealingConn) ReadFrame() ([]byte, error) {
 		return frame, nil
 	}
 	frame, err := c.UpgradeConn.ReadFrame()
-	if err != nil || c.opener == nil {
+	if err != nil || !c.isUnconfirmed.Load() {
 		return frame, err
 	}
 	sealed := decodeSealedFrame(frame)
 	if sealed == nil {
-		c.opener = nil
 		c.isUnconfirmed.Store(false)
 		return frame, nil
+	}
+	if c.opener == nil {
+		return nil, errors.New("the gateway has accepted the sealed login, but its subprotocol has not arrived")
 	}
 	frame, _, err = c.opener.OpenReply(sealed)
 	return frame, err

@@ -23,6 +23,8 @@ type sealingGateway struct {
 	*fixture
 	// declines makes the gateway select the plain subprotocol, and refusesHeader makes a proxy fail the upgrade.
 	declines, refusesHeader bool
+	// dropsSelection makes a proxy remove the subprotocol from the response.
+	dropsSelection bool
 
 	mutex sync.Mutex
 	// headers holds the subprotocols of each call of Upgrade.
@@ -53,6 +55,9 @@ func (c *sealingGatewayConn) Upgrade(subprotocols []string) (string, error) {
 	}
 	frame, recipient, err := loginseal.OpenLogin([]*loginseal.PrivateKey{testGatewayKey}, protocol.DecodeSealedLogin(subprotocols[2]))
 	c.recipient = testutil.Must(recipient, err)
+	if c.gateway.dropsSelection {
+		return "", c.Conn.WriteFrame(frame)
+	}
 	return protocol.SealedSubprotocol, c.Conn.WriteFrame(frame)
 }
 
@@ -69,7 +74,9 @@ func (c *sealingGatewayConn) ReadFrame() ([]byte, error) {
 func (c *sealingGatewayConn) WriteFrame(frame []byte) error {
 	c.gateway.mutex.Lock()
 	defer c.gateway.mutex.Unlock()
-	if c.recipient != nil {
+	if c.recipient != nil && c.gateway.dropsSelection {
+		return nil
+	} else if c.recipient != nil {
 		var proof protocol.Proof
 		message, rest, _ := protocol.SplitMessage(frame)
 		if message.Decode(&proof) != nil || !c.recipient.VerifyProof(&proof) {
@@ -187,6 +194,16 @@ func TestLoginFollowsTheUpgrade(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLoginFollowsTheUpgradeAfterAProxyHasRemovedTheSelection(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture) {
+		g := &sealingGateway{fixture: f, dropsSelection: true}
+		joiner, _ := g.startSealedJoiner("joiner", requestJoin)
+		advanceTime(5 * time.Second)
+		testutil.RequireEqual(t, "Connected", joiner.Connected(), true)
+		g.requireCounts(1, 0)
+	})
 }
 
 func TestGatewayKeyOfAnotherSizeIsRefused(t *testing.T) {

@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/base64"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 )
@@ -10,7 +11,7 @@ import (
 func init() { registerCommand(newGatewayKeyCommand) }
 
 func newGatewayKeyCommand() *cobra.Command {
-	return &cobra.Command{
+	command := &cobra.Command{
 		Use:     "gateway-key",
 		GroupID: groupCluster,
 		Short:   "Print the gateways' public key, for the configuration of viewers",
@@ -27,8 +28,10 @@ func newGatewayKeyCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			_, err = fmt.Fprintln(command.OutOrStdout(), base64.StdEncoding.EncodeToString(keys[0].PublicKey()))
-			return err
+			key := base64.StdEncoding.EncodeToString(keys[0].PublicKey())
+			return printResult(command, map[string]string{"gateway_key": key}, func(output io.Writer) { fmt.Fprintln(output, key) })
 		},
 	}
+	addJSONFlag(command)
+	return command
 }

@@ -15,3 +15,4 @@ The cost is that step: until it is done, a flood from one host delays all logins
 `TestViewerCannotNameItsSourceBeforeTheFirstLogin` fails without the fix. The tests that need a proxy's addresses now list it, as the files in `deploy/` prescribe.
 
 **In 0.6.0,** gateways refuse an upgrade request that has a frame. Commit db682055 removed the code that passed such a frame, its verified login and the held response to the hub, and kept the header's parser.
+A joiner's login then returned to that header, [sealed to a key of the gateways](../decisions/sealed-login.md), which recovers the round trip.

@@ -1,6 +1,6 @@
 # A joiner's first commitment
 
-The login left the upgrade request with [K33](../bugs/K33-token-in-the-subprotocol.md), and the search became part of [a join that can be repeated](repeatable-join.md).
+The login left the upgrade request with [K33](../bugs/K33-token-in-the-subprotocol.md) and [returned sealed](sealed-login.md), and the search became part of [a join that can be repeated](repeatable-join.md).
 
 ## Problem
 
