@@ -62,7 +62,7 @@ func (h *harness) requestEvents(brokerIndex int, query string, tokenLifetime tim
 		token := testutil.Must(testutil.Must(h.Config.LoadAdminIssuer()).IssueToken("warehouse", tokenLifetime, claims))
 		request := testutil.Must(http.NewRequestWithContext(h.ctx, http.MethodGet, target, nil))
 		request.Header.Set("Authorization", "Bearer "+token)
-		response, err := client.Do(request)
+		response, err := client.Do(request) //nolint:bodyclose // The caller closes the stream.
 		if err != nil {
 			return false
 		}
