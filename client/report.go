@@ -7,7 +7,7 @@ import (
 )
 
 // Report adds a player's statistics to the next frame, which outside a swarm is the answer to the gateway's
-// heartbeat. It forces a frame only at Close or Suspend, and only for a stall or for the client's first report.
+// heartbeat. It forces a frame only at Close or Suspend, for a stall or for playback outside a swarm.
 func (c *Client) Report(report Report) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -17,18 +17,17 @@ func (c *Client) Report(report Report) {
 func (s *swarm) appendReport(frame []byte) []byte {
 	if s.report != (Report{Platform: s.report.Platform}) {
 		frame = protocol.AppendMessage(frame, 0, (*protocol.PackedReport)(&s.report))
-		s.hasSentReport = true
 	}
 	s.report, s.reportDeadline = Report{}, time.Time{}
 	return s.appendOutcomes(frame)
 }
 
-// flushLastReport precedes the end of a connection. Most viewers send no last frame, so their last minute goes unreported.
-// That must hide neither a stall that has made the viewer leave, nor a short session without peers.
+// flushLastReport precedes the end of a connection. A swarm's exits come in bursts, so a viewer's last seconds
+// there are worth a frame only with a stall. Any other viewer has no frame but the heartbeat's, and would lose far more.
 func (c *Client) flushLastReport(now time.Time) {
 	s := &c.swarm
-	isFirst := s.report.PlayMillis > 0 && !s.hasSentReport
-	if (s.report.RebufferMillis > 0 || isFirst) && c.connection.isLoggedIn() {
+	hasPlayedAlone := s.report.PlayMillis > 0 && s.published.Title == ""
+	if (s.report.RebufferMillis > 0 || hasPlayedAlone) && c.connection.isLoggedIn() {
 		s.reportDeadline = now
 	}
 }

@@ -29,23 +29,21 @@ func TestReportIsSentWhileItsTitleIsAnnounced(t *testing.T) {
 	})
 }
 
-func TestOnlyAStallOrAFirstReportIsWorthALastFrame(t *testing.T) {
+func TestLastReportIsWorthAFrameOnlyForAStallOrOutsideASwarm(t *testing.T) {
 	for name, testCase := range map[string]struct {
-		hasReported   bool
+		title         string
 		last          Report
 		expectedCount int
 	}{
-		"first report": {false, Report{PlayMillis: 1}, 1},
-		"later report": {true, Report{PlayMillis: 1}, 0},
-		"later stall":  {true, Report{RebufferMillis: 1}, 1},
-		"no playback":  {false, Report{Platform: protocol.PlatformWatch}, 0},
+		"playback outside a swarm": {"", Report{PlayMillis: 1}, 1},
+		"playback in a swarm":      {"finale", Report{PlayMillis: 1}, 0},
+		"stall in a swarm":         {"finale", Report{RebufferMillis: 1}, 1},
+		"no playback":              {"", Report{Platform: protocol.PlatformWatch}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runSimulated(t, func(t *testing.T, f *fixture) {
 				client := f.startClient("alice")
-				if testCase.hasReported {
-					client.Report(Report{PlayMillis: 1})
-				}
+				testutil.RequireNoError(t, client.Announce(Announce{Title: testCase.title}))
 				testutil.Must(client.GetBalance(t.Context()))
 				f.takeFrames("alice")
 				client.Report(testCase.last)

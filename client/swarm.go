@@ -35,7 +35,6 @@ type swarm struct {
 	report           Report
 	// reportDeadline is zero unless the report forces a frame.
 	reportDeadline time.Time
-	hasSentReport  bool
 	outcomes       []protocol.Outcome
 	// earlierReports holds the encoded reports on the published title, once another has been announced.
 	earlierReports []byte
