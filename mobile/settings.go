@@ -130,7 +130,7 @@ func (s *Session) getViewer() *watch.Viewer {
 }
 
 // SetPlayhead reports the position on screen. Call it about once a second, so that
-// the requests of a player that reads far ahead can wait for peers, and the reports of playback are exact.
+// the requests of a player that reads far ahead can wait for peers, and the playback reports have the real position.
 func (s *Session) SetPlayhead(milliseconds int64) {
 	if viewer := s.getViewer(); viewer != nil {
 		playTime := time.Duration(milliseconds) * time.Millisecond

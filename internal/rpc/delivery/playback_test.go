@@ -43,3 +43,11 @@ func TestSumsAreListedInTheOrderOfTheirDeclaration(t *testing.T) {
 		testutil.RequireEqual(t, fields.Type().Field(index).Name, any(field), fields.Field(index).Addr().Interface())
 	}
 }
+
+func BenchmarkAddPlayback(b *testing.B) {
+	var collector PlaybackCollector
+	report := protocol.Report{PeerKiB: 25_000, OriginKiB: 31_000, PlayMillis: 55_000, PlayedKiB: 56_000}
+	for index := 0; b.Loop(); index++ {
+		collector.Add(op.Audience{Platform: protocol.Platform(index % protocol.PlatformCount), Network: "AS64500"}, &report)
+	}
+}
