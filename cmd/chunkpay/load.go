@@ -43,6 +43,7 @@ func newLoadCommand(driver harness.Definition, short, example string) *cobra.Com
 	flags.Float64Var(&options.Scale, "scale", 1, "factor on every viewer count and on the title count")
 	flags.Int64Var(&seed, "seed", 0, "seed to use instead of the workload's")
 	flags.IntVar(&options.AccountCount, "accounts", 0, "add idle funded accounts up to this total")
+	flags.IntVar(&options.Launch.BrokerCount, "brokers", 3, "brokers of the command's own cluster")
 	flags.IntVar(&options.Launch.GatewayCount, "gateways", 0, "gateways of the command's own cluster (0: as the audience needs)")
 	flags.IntVar(&options.Launch.ProcessesPerGateway, "gateway-processes", 0, "processes of each of those gateways (0: as the audience needs)")
 	flags.StringVar(&options.Launch.Directory, "keep-dir", "", "`directory` in which to keep the command's own cluster and its logs")

@@ -1,5 +1,7 @@
 # Any viewer on any gateway
 
+Replaced by [the tracker's workers](tracker-workers.md) and [split swarms](split-swarms.md), for the move within one second and for one tracker for each title.
+
 ## Problem
 
 A swarm lived inside one gateway. Each of 146 processes needed a public address, operators set title widths by hand, a load balancer silently split

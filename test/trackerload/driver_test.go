@@ -43,7 +43,7 @@ type tally struct {
 	searches, reads []timing
 	// sentSearchCount and sentReadCount include the unanswered ones.
 	sentSearchCount, sentReadCount int
-	// shortReplyCount counts the replies with fewer than offersPerJoin holders, refusalCount of which are refusals.
+	// shortReplyCount counts the replies with fewer than offersPerJoin holders, refusals included.
 	shortReplyCount, refusalCount                  int
 	offerCount, localCount, answerCount, goneCount int
 }
@@ -126,8 +126,9 @@ func (d *driver) finishJoin(request trackerclient.Request, reply protocol.RawMes
 	if reply.Decode(&d.peers) != nil {
 		d.refusalCount++
 	}
-	offered := selectOffered(&d.peers)
-	if len(offered) < offersPerJoin {
+	v, offered := d.findViewer(request.Peer), selectOffered(&d.peers)
+	// In a small audience, the confined network may have too few uploaders.
+	if len(offered) < offersPerJoin && v != nil && v.Locality.Policy != protocol.PolicyRequire {
 		d.shortReplyCount++
 	}
 	for _, candidate := range offered {
@@ -137,7 +138,7 @@ func (d *driver) finishJoin(request trackerclient.Request, reply protocol.RawMes
 		}
 		d.sendSignal(request.Peer, candidate.Peer, protocol.SignalOffer)
 	}
-	if v := d.findViewer(request.Peer); v != nil {
+	if v != nil {
 		v.Unlisted, v.Changed = !v.Locality.Policy.AllowsUpload(), true
 		d.SyncMembership(v.peer)
 		d.sendOutcomes(v, listOutcomes(v, offered))

@@ -15,7 +15,7 @@ type swarm struct {
 	// demands holds the demand of the members by their scope.
 	demands map[demandScope]*demand
 	// networks lists again the uploaders that have a network. Invariant: no list is empty.
-	networks map[networkKey]*uploaderList
+	networks  map[networkKey]*uploaderList
 	addresses addressIndex
 }
 
@@ -149,4 +149,3 @@ func (s *swarm) setEntry(member *Member, entry indexEntry) {
 	}
 	s.uploaders[member.tier].setEntry(member.slots[swarmList], entry)
 }
-

@@ -141,3 +141,40 @@ func TestGatewayThatDrawsAUsedRouteDrawsAnother(t *testing.T) {
 		testutil.RequireEqual(t, "registrations", f.fleet.readGauge("gateways"), 2*testTrackerCount)
 	})
 }
+
+func TestViewersOfOneNetworkMeetInASplitSwarm(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		const networkCount = 40
+		other := f.fleet.addGateway()
+		var searchers []*fakeViewer
+		for network := range uint32(networkCount) {
+			announce := gatewaytest.NewAnnounce("finale")
+			announce.Network = 1 + network
+			other.joinSwarm(fmt.Sprint("uploader-", network)).send(announce)
+			announce.SpareKbps = 0
+			searchers = append(searchers, f.joinSwarm(fmt.Sprint("downloader-", network)))
+			searchers[network].send(announce)
+		}
+		home := searchers[0].viewer.membership.Tracker.BrokerID()
+		sendPlan := func(partitionCount uint8) {
+			plan := &wire.SwarmPlan{Swarm: wire.SwarmKey{Title: "finale"}, PartitionCount: partitionCount}
+			for c := range f.fleet.channels {
+				if c.brokerID == home {
+					testutil.RequireNoError(t, c.gateway.ReceiveItems(c, protocol.AppendMessage(wire.BeginItem(nil, 0), 0, plan)))
+				}
+			}
+		}
+		sendPlan(4)
+		testutil.RequireEqual(t, "partitions", f.fleet.readGauge("swarms"), 4)
+		testutil.RequireEqual(t, "members", f.fleet.readGauge("viewers"), 2*networkCount)
+		for network, searcher := range searchers {
+			var peers protocol.Peers
+			searcher.send(&protocol.FindPeers{Count: protocol.MaxPeersPerReply})
+			searcher.expect(&peers)
+			testutil.RequireEqual(t, "first candidate", peers.Candidates[0].Handle.Account, deriveTestAccount(fmt.Sprint("uploader-", network)))
+		}
+		sendPlan(0)
+		testutil.RequireEqual(t, "partitions after the merge", f.fleet.readGauge("swarms"), 1)
+		testutil.RequireEqual(t, "members after the merge", f.fleet.readGauge("viewers"), 2*networkCount)
+	})
+}

@@ -125,8 +125,9 @@ func (w *worker) applyDefaults() (err error) {
 		return fmt.Errorf("worker index is %d, expected 0 to the worker count %d minus 1", w.WorkerIndex, w.WorkerCount)
 	case w.WorkerCount > 1 && (w.Cluster == nil || w.StartTime.IsZero()):
 		return fmt.Errorf("%d workers need a running cluster (--dir) and a common start time (--start-at)", w.WorkerCount)
-	case min(w.AccountCount, w.GeneratorCount, w.Launch.GatewayCount) < 0:
-		return fmt.Errorf("counts of accounts (%d), generators (%d) and gateways (%d) must not be negative", w.AccountCount, w.GeneratorCount, w.Launch.GatewayCount)
+	case min(w.AccountCount, w.GeneratorCount, w.Launch.BrokerCount, w.Launch.GatewayCount) < 0:
+		return fmt.Errorf("counts of accounts (%d), generators (%d), brokers (%d) and gateways (%d) must not be negative",
+			w.AccountCount, w.GeneratorCount, w.Launch.BrokerCount, w.Launch.GatewayCount)
 	case !w.StartTime.IsZero():
 		if err := checkStartTime(w.StartTime); err != nil {
 			return err

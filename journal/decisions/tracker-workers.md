@@ -1,0 +1,40 @@
+# The tracker's workers
+
+## Problem
+
+A tracker handled its items in the reader of the gateway's connection, under one mutex for all titles and signals. When searches queued, so did the ledger's requests and the pings behind them.
+Balance reads took 1.5 s at 100,000 joins a second. After a broker's failure all members announced within one second, and with 2 million of them, routers declared the new tracker lost too.
+
+## One connection or two
+
+The plan was a second connection for the tracker. It was not built. A profile of the finale at scale 0.1 put the fixed cost of one write and read between a gateway process and a broker
+at about 100 µs, and the tracker has items in nearly each of the 540 such exchanges a second. Repeating them would add about 4% to the key number, by calculation.
+
+A connection was also not the cause. The reader waited for the mutex, and the bytes ahead of a ledger request are already limited: offers are refused at 512 KiB of unwritten output, and signals at 1 MiB.
+A gateway handles both kinds of reply under the hub's mutex in any case. So the reader now does only work that is proportional to the bytes:
+
+| Item | Handled by | Lock |
+| --- | --- | --- |
+| Signal | The reader, since forwarding costs what queueing would | None for the routes, which are copied on change; 32 stripes for the limit on offers |
+| All others | A worker, in the gateway's order | The session's, and that of one partition |
+
+What one connection does not isolate is a lost packet, which delays both.
+
+## Workers
+
+A goroutine for each gateway would put up to 730 runnable goroutines ahead of the ledger's, since Go's scheduler has no priorities. So a pool of at most three quarters of the threads
+gives each session a turn of 64 items, and yields between turns. The pool follows the broker's changing thread count, and has no goroutine while idle.
+One worker has a session at a time, so replies keep their order and the protocol is unchanged. A turn first prefetches its members and their accounts.
+
+A queue needs back-pressure. Credits would add an acknowledgement to steady traffic, so the tracker instead sends one item when a gateway's items have waited for 20 ms, and another when they no longer do.
+It is an item and not a kind of packet, because a gateway of 0.5.0 ignores an unknown item but closes on an unknown kind. The age at which searches are refused counts sweeps, so a pause of the process refuses none.
+
+## Partitions
+
+Hashing titles to partitions would divide the evidence on accounts among them. A liar could then start afresh by changing its title, and an honest uploader would lose its standing with each episode.
+So all whole swarms stay in partition 0, exactly as before, and only the parts of [split swarms](split-swarms.md) get the others. No swarm then has more than about 131,072 members under that mutex, and signals no longer take it.
+
+## Moving viewers
+
+Each gateway moves 1/200 of its viewers, and at least 128, every 50 ms, and skips a tracker that has reported a backlog. The earlier rule moved everything within a second, so its rate grew with the failure.
+Uploaders go first because only they improve a reply; any other viewer moves when it searches.
