@@ -12,6 +12,7 @@ import (
 
 	"github.com/coder/websocket"
 
+	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/cluster"
@@ -47,10 +48,15 @@ func startFixture(t *testing.T, options cluster.Options) *fixture {
 	running := clustertest.Start(t, options)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
-	return &fixture{
+	f := &fixture{
 		Cluster: running, t: t, ctx: ctx, admin: testutil.Must(adminclient.New(running.Config, "")),
 		deriveAccountID: payword.NewAccountIDDeriver(testutil.Must(running.Config.LoadAccountKey())),
 	}
+	// The deposit limit of a new cluster would hide a forged deposit that has passed every barrier.
+	if limits, _ := testutil.Must(f.admin.GetSettings(ctx)).GetIssuanceLimits(); limits.Deposit > 0 {
+		testutil.Must(f.admin.UpdateSettings(ctx, func(settings *admin.Settings) { settings.DepositLimit = new(int64) }))
+	}
+	return f
 }
 
 // runCommand returns the standard output of a command of the current binary.

@@ -41,7 +41,7 @@ func chooseAction(code protocol.Code) string {
 	case protocol.CodePeerGone, protocol.CodeDisabled:
 		return "use-origin"
 	case protocol.CodeMalformed, protocol.CodeTooLarge, protocol.CodeUnsupportedVersion, protocol.CodeForbidden,
-		protocol.CodeNotFound, protocol.CodeInvalidArgument, protocol.CodeOverflow:
+		protocol.CodeNotFound, protocol.CodeInvalidArgument, protocol.CodeOverflow, protocol.CodeIssuanceLimit, protocol.CodeReversed:
 		return "report-bug"
 	}
 	return ""
