@@ -153,7 +153,10 @@ func (c *Client) buildRequest(ctx context.Context, method, target string, body i
 	}
 	request.Header.Set("Authorization", "Bearer "+token)
 	request.Header.Set(admin.HeaderShardCount, strconv.Itoa(int(c.shardCount)))
-	request.Header.Set(admin.HeaderRestore, c.restore.String())
+	// A broker of release 0.5.0 reads this header on every route, and refuses its value for a cluster without a restore.
+	if request.URL.Path == admin.PathTokens {
+		request.Header.Set(admin.HeaderRestore, c.restore.String())
+	}
 	return request, err
 }
 
