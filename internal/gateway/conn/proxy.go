@@ -35,10 +35,7 @@ func (l *limitListener) selectSource(proxy, viewer net.Addr) netip.Addr {
 	return findSource(proxy)
 }
 
-// maxProxyHeaderSize limits a PROXY header.
-const maxProxyHeaderSize = 16 << 10
-
-var peekBuffers = sync.Pool{New: func() any { return new([maxProxyHeaderSize]byte) }}
+var peekBuffers = sync.Pool{New: func() any { return new([proxyheader.MaxSize]byte) }}
 
 // readProxyHeader removes a PROXY header from the start of the input, if there is one, and
 // returns the viewer's address that the proxy names, or nil. With block, it waits until the
@@ -47,7 +44,7 @@ func (c *acceptedConn) readProxyHeader(block bool) (viewer net.Addr) {
 	if !c.mayHaveProxyHeader {
 		return nil
 	}
-	buffer := peekBuffers.Get().(*[maxProxyHeaderSize]byte)
+	buffer := peekBuffers.Get().(*[proxyheader.MaxSize]byte)
 	defer peekBuffers.Put(buffer)
 	var header proxyheader.Header
 	var status proxyheader.Status

@@ -7,7 +7,12 @@ import (
 	"encoding/binary"
 	"net/netip"
 	"strings"
+
+	"github.com/novellastream/chunkpay/protocol"
 )
+
+// MaxSize is the most input that Parse needs.
+const MaxSize = 16 << 10
 
 const (
 	version1Signature  = "PROXY "
@@ -16,6 +21,8 @@ const (
 	version2FixedSize  = 16
 	tlsHandshakeRecord = 22
 	forwardedField     = "x-forwarded-for:"
+	upgradeStart       = "GET " + protocol.ConnectPath + " "
+	endOfHeader        = "\r\n\r\n"
 )
 
 // Status is the outcome of Parse.
@@ -49,6 +56,9 @@ func Parse(input []byte) (Header, Status) {
 		return parseVersion1(input)
 	case hasSignature(version2Signature):
 		return parseVersion2(input)
+	case bytes.HasPrefix(input, []byte(upgradeStart)) && len(input) < MaxSize && !bytes.Contains(input, []byte(endOfHeader)):
+		// A sealed login can spread the request over several TCP segments.
+		return Header{}, Incomplete
 	case 'A' <= input[0] && input[0] <= 'Z':
 		return Header{Viewer: findForwardedAddress(input)}, Complete
 	}
@@ -98,7 +108,7 @@ func parseVersion2(input []byte) (Header, Status) {
 // findForwardedAddress returns the last address of X-Forwarded-For, which the proxy has added.
 // Those before it are the viewer's claims, so an incomplete request names nobody.
 func findForwardedAddress(request []byte) (viewer netip.Addr) {
-	fields, _, isComplete := bytes.Cut(request, []byte("\r\n\r\n"))
+	fields, _, isComplete := bytes.Cut(request, []byte(endOfHeader))
 	for line := range bytes.Lines(fields) {
 		if !isComplete || !bytes.EqualFold(line[:min(len(line), len(forwardedField))], []byte(forwardedField)) {
 			continue

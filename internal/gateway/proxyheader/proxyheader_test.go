@@ -6,6 +6,18 @@ import (
 	"testing"
 )
 
+func TestUpgradeRequestNamesItsViewerOnceAllSegmentsHaveArrived(t *testing.T) {
+	request := upgradeStart + "HTTP/1.1\r\nSec-WebSocket-Protocol: " + strings.Repeat("x", 7000) + "\r\nX-Forwarded-For: 192.0.2.1\r\n\r\n"
+	for input, expected := range map[string]Status{
+		request[:1448]: Incomplete, request[:len(request)-1]: Incomplete, request: Complete,
+		request[:1448] + strings.Repeat("x", MaxSize-1448): Complete,
+	} {
+		if header, status := Parse([]byte(input)); status != expected || header.Viewer.IsValid() != (input == request) {
+			t.Errorf("Parse of %d bytes = %+v, %d, expected status %d", len(input), header, status, expected)
+		}
+	}
+}
+
 func TestParse(t *testing.T) {
 	const request = "GET / HTTP/1.1\r\nX-Forwarded-For: 192.0.2.1\r\nx-forwarded-for: 192.0.2.2, 192.0.2.3:80\r\n"
 	for _, testCase := range []struct {
