@@ -179,6 +179,12 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [Measuring bursts, and their baselines](decisions/burst-baselines.md)
 - [A packet-level model of the Internet for `sim`](decisions/internet-model.md)
 - [Staff access, audit records and the reasons of freezes](decisions/staff-access.md)
+- [One stream of events](decisions/event-stream.md)
+- [Playback reports by rollout group](decisions/playback-reports.md)
+- [A login that is sealed into the upgrade request](decisions/sealed-login.md)
+- [Splitting a large swarm](decisions/split-swarms.md)
+- [Why was I not paid?](decisions/trace.md)
+- [The tracker's workers](decisions/tracker-workers.md)
 
 ## Bugs
 
