@@ -245,7 +245,7 @@ func TestArbitraryInputCausesNoAdminOperation(t *testing.T) {
 		settings.Broker.AccountFailureRate = 250_000
 		settings.Broker.AccountRequestRate, settings.Broker.BatchWindow = 250_000, time.Millisecond
 	}})}
-	account := f.deriveAccountID("viewer")
+	account, revision := f.deriveAccountID("viewer"), testutil.Must(f.admin.GetSettings(f.ctx)).Revision
 	f.addToCorpus(
 		&protocol.Announce{Title: "title", SpareKbps: 1000, Transports: 1}, &wire.Member{Announce: protocol.Announce{Title: f.generateTitle(), SpareKbps: 1}},
 		&op.Request{Operation: &op.Deposit{Account: account, Reference: op.Reference{1}, Amount: 5, Class: payword.Cash}},
@@ -279,7 +279,7 @@ func TestArbitraryInputCausesNoAdminOperation(t *testing.T) {
 	}
 	testutil.Must(f.runCommand("backup"))
 	f.requireFindings(nil)
-	testutil.RequireEqual(t, "revision of the settings", testutil.Must(f.admin.GetSettings(f.ctx)).Revision, 0)
+	testutil.RequireEqual(t, "revision of the settings", testutil.Must(f.admin.GetSettings(f.ctx)).Revision, revision)
 	testutil.RequireEqual(t, "open period", testutil.Must(f.admin.GetStatus(f.ctx)).Shards[0].Period, 1)
 	if state, err := f.admin.GetAccount(f.ctx, "viewer"); err == nil && (state.Frozen || state.BillAmount != 0) {
 		t.Errorf("the account has the state %+v, expected no freeze and no bill amount", state)
