@@ -50,7 +50,10 @@ func (n *connection) call(ctx context.Context, message, reply Message, once bool
 // handleReply completes pending or arranges its next attempt, and returns the
 // gateway's refusal, if the reply is one.
 func (n *connection) handleReply(pending *request, message protocol.RawMessage, now time.Time) *Error {
-	refusal := pending.decodeReply(message)
+	unpacked, refusal := protocol.UnpackReply(pending.encoded, message)
+	if refusal == nil {
+		refusal = unpacked.Decode(pending.reply)
+	}
 	if refusal != nil && message.Type() != protocol.TypeError {
 		n.env.requests.completeRequest(pending, now, protocol.Errorf(CodeUnknown, "the reply cannot be decoded: %s", refusal.Message))
 		return nil

@@ -59,10 +59,9 @@ func (o *opener) startJoin(now time.Time) {
 	}
 	request, reply := &protocol.Join{CandidateCount: uint8(o.join.candidateCount), Open: o.beginOpen(orders, now)}, new(protocol.Joined)
 	o.release = &protocol.Join{Release: true, Open: request.Open}
-	pending := o.env.requests.startRequest(now, request, reply, func(timing Timing, refusal *Error) {
+	o.env.requests.startRequest(now, request, reply, func(timing Timing, refusal *Error) {
 		o.completeJoin(orders, reply, timing, refusal)
 	})
-	pending.packedReply = &protocol.PackedJoined{Reply: reply, Request: &request.Open}
 }
 
 func (o *opener) completeJoin(orders []chainOrder, reply *protocol.Joined, requestTiming Timing, refusal *Error) {
@@ -124,7 +123,6 @@ func (s *swarm) deliverHeldReply(now time.Time) {
 // would make the ledger forget those chains, so it waits.
 func (o *opener) releaseRecovered(release Message, now time.Time) {
 	o.openInFlight = true
-	// The reply is ignored, whatever its type.
 	o.env.requests.startRequest(now, release, new(protocol.Joined), func(Timing, *Error) { o.openInFlight = false })
 }
 

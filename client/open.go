@@ -114,10 +114,9 @@ func (o *opener) startOpen(now time.Time) bool {
 	}
 	o.release = release
 	reply := new(protocol.Opened)
-	pending := o.env.requests.startRequest(now, &release.Open, reply, func(timing Timing, refusal *Error) {
+	o.env.requests.startRequest(now, &release.Open, reply, func(timing Timing, refusal *Error) {
 		o.completeOpen(orders, reply, timing, refusal)
 	})
-	pending.packedReply = &protocol.PackedOpened{Reply: reply, Request: &release.Open}
 	return true
 }
 

@@ -15,8 +15,6 @@ type request struct {
 	Timing
 	encoded []byte
 	reply   Message
-	// packedReply, unless it is nil, is another encoding that decodes into reply.
-	packedReply Message
 	// complete receives nil once reply is decoded, or the refusal. It runs with
 	// mutex held.
 	complete func(timing Timing, refusal *Error)
@@ -34,14 +32,6 @@ type request struct {
 
 // isInFlight reports whether an attempt has left on the current connection and has no reply.
 func (r *request) isInFlight() bool { return r.id != 0 }
-
-// decodeReply decodes message into reply, or returns the refusal that it holds.
-func (r *request) decodeReply(message protocol.RawMessage) *Error {
-	if r.packedReply != nil && message.Type() == r.packedReply.Type() {
-		return message.Decode(r.packedReply)
-	}
-	return message.Decode(r.reply)
-}
 
 // requestQueue holds the requests that have no outcome yet.
 type requestQueue struct {

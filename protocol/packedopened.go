@@ -142,3 +142,29 @@ func (m *PackedJoined) Transcode(c *codec.Codec) {
 
 // TranscodeExtension implements ExtendedMessage.
 func (m *PackedJoined) TranscodeExtension(c *codec.Codec) { m.Reply.TranscodeExtension(c) }
+
+// UnpackReply returns a PackedOpened as an Opened, a PackedJoined as a Joined, and any other
+// reply unchanged. request is the Open, ReleaseOpen or Join that reply answers.
+func UnpackReply(request, reply RawMessage) (RawMessage, *Error) {
+	var decodedRequest, packed, unpacked Message
+	switch {
+	case reply.Type() == TypePackedJoined:
+		join, joined := new(Join), new(Joined)
+		decodedRequest, packed, unpacked = join, &PackedJoined{Reply: joined, Request: &join.Open}, joined
+	case reply.Type() != TypePackedOpened:
+		return reply, nil
+	case request.Type() == TypeReleaseOpen:
+		release, opened := new(ReleaseOpen), new(Opened)
+		decodedRequest, packed, unpacked = release, &PackedOpened{Reply: opened, Request: &release.Open}, opened
+	default:
+		open, opened := new(Open), new(Opened)
+		decodedRequest, packed, unpacked = open, &PackedOpened{Reply: opened, Request: open}, opened
+	}
+	if refusal := request.Decode(decodedRequest); refusal != nil {
+		return nil, refusal
+	}
+	if refusal := reply.Decode(packed); refusal != nil {
+		return nil, refusal
+	}
+	return AppendMessage(nil, reply.RequestID(), unpacked), nil
+}

@@ -1,9 +1,9 @@
 package protocol_test
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"math/rand/v2"
-	"reflect"
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
@@ -57,7 +57,7 @@ func TestPackedRepliesRestoreEveryCommitment(t *testing.T) {
 		received := new(protocol.Opened)
 		testutil.RequireNoError(t, codec.Decode(codec.Append(nil, &protocol.PackedOpened{Reply: sent}), &protocol.PackedOpened{Reply: received, Request: request}))
 		// An empty proof may be nil or not, so the full encodings are compared.
-		if !reflect.DeepEqual(codec.Append(nil, received), codec.Append(nil, sent)) {
+		if !bytes.Equal(codec.Append(nil, received), codec.Append(nil, sent)) {
 			t.Fatalf("round %d: decoded %+v, expected %+v", round, received, sent)
 		}
 
@@ -69,7 +69,7 @@ func TestPackedRepliesRestoreEveryCommitment(t *testing.T) {
 		receivedJoin := new(protocol.Joined)
 		message := protocol.RawMessage(protocol.AppendMessage(nil, 1, &protocol.PackedJoined{Reply: sentJoin}))
 		testutil.RequireEqual(t, "refusal", message.Decode(&protocol.PackedJoined{Reply: receivedJoin, Request: request}), nil)
-		if !reflect.DeepEqual(protocol.AppendMessage(nil, 1, receivedJoin), protocol.AppendMessage(nil, 1, sentJoin)) {
+		if !bytes.Equal(protocol.AppendMessage(nil, 1, receivedJoin), protocol.AppendMessage(nil, 1, sentJoin)) {
 			t.Fatalf("round %d: decoded %+v, expected %+v", round, receivedJoin, sentJoin)
 		}
 	}
@@ -102,4 +102,20 @@ func FuzzPackedOpened(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestUnpackReplyAcceptsEachKindOfRequest(t *testing.T) {
+	open, opened := buildOpened(rand.New(rand.NewPCG(9, 10)), make([]protocol.Code, 3), 5, 5)
+	joined, refusal := &protocol.Joined{Opened: *opened, PairingDelayMillis: 7}, protocol.NewError(protocol.CodeFrozen)
+	for _, testCase := range []struct{ request, reply, expected protocol.Message }{
+		{open, &protocol.PackedOpened{Reply: opened}, opened},
+		{&protocol.ReleaseOpen{Open: *open}, &protocol.PackedOpened{Reply: opened}, opened},
+		{&protocol.Join{Open: *open}, &protocol.PackedJoined{Reply: joined}, joined},
+		{open, refusal, refusal},
+	} {
+		unpacked, err := protocol.UnpackReply(protocol.AppendMessage(nil, 4, testCase.request), protocol.AppendMessage(nil, 4, testCase.reply))
+		if err != nil || !bytes.Equal(unpacked, protocol.AppendMessage(nil, 4, testCase.expected)) {
+			t.Errorf("the %T for a %T is unpacked to %x (%v)", testCase.reply, testCase.request, unpacked, err)
+		}
+	}
 }

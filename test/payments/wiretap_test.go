@@ -18,8 +18,8 @@ type wiretap struct {
 	// opens has a frame for each first open of a session, which repeats it on a new connection.
 	opens          [][]byte
 	requestedRoots map[payword.Token]bool
-	// requests has each Open, also that of a Join, since a packed reply omits what its request states.
-	requests map[requestKey]*protocol.Open
+	// requests has the viewers' messages, since a packed reply omits what its request states.
+	requests map[requestKey]protocol.RawMessage
 	// grantedChains has the chains that gateways have sent for each root.
 	grantedChains map[payword.Token][]payword.ChainID
 	// deliveredRoots are those that a gateway has sent to their payer as usable.
@@ -40,7 +40,7 @@ func newWiretap() *wiretap {
 		preambles: map[*virtualcluster.Connection]map[protocol.Type][]byte{}, requestedRoots: map[payword.Token]bool{},
 		grantedChains: map[payword.Token][]payword.ChainID{}, deliveredRoots: map[payword.Token]bool{},
 		viewerReleases: map[payword.Token]bool{}, gatewayReleases: map[payword.Token]payword.ChainID{},
-		requests: map[requestKey]*protocol.Open{},
+		requests: map[requestKey]protocol.RawMessage{},
 	}
 }
 
@@ -88,7 +88,7 @@ func (w *wiretap) recordFrame(frame virtualcluster.Frame) {
 }
 
 func (w *wiretap) recordViewerMessage(connection *virtualcluster.Connection, message protocol.RawMessage) {
-	w.recordRequest(connection, message)
+	w.requests[requestKey{connection, message.RequestID()}] = message
 	if message.Type() == protocol.TypeHello || message.Type() == protocol.TypeAnnounce {
 		if w.preambles[connection] == nil {
 			w.preambles[connection] = map[protocol.Type][]byte{}
@@ -107,33 +107,13 @@ func (w *wiretap) recordViewerMessage(connection *virtualcluster.Connection, mes
 	}
 }
 
-func (w *wiretap) recordRequest(connection *virtualcluster.Connection, message protocol.RawMessage) {
-	key := requestKey{connection, message.RequestID()}
-	if open := decodeMessage[protocol.Open](message); open != nil {
-		w.requests[key] = open
-	} else if join := decodeMessage[protocol.Join](message); join != nil {
-		w.requests[key] = &join.Open
-	} else if release := decodeMessage[protocol.ReleaseOpen](message); release != nil {
-		w.requests[key] = &release.Open
-	}
-}
-
 // unpackReply returns a packed reply in its full encoding, and any other message unchanged.
 func (w *wiretap) unpackReply(connection *virtualcluster.Connection, message protocol.RawMessage) protocol.RawMessage {
-	request, joined := w.requests[requestKey{connection, message.RequestID()}], new(protocol.Joined)
-	var packed, full protocol.Message
-	switch message.Type() {
-	case protocol.TypePackedJoined:
-		packed, full = &protocol.PackedJoined{Reply: joined, Request: request}, joined
-	case protocol.TypePackedOpened:
-		packed, full = &protocol.PackedOpened{Reply: &joined.Opened, Request: request}, &joined.Opened
-	default:
-		return message
-	}
-	if refusal := message.Decode(packed); refusal != nil {
+	unpacked, refusal := protocol.UnpackReply(w.requests[requestKey{connection, message.RequestID()}], message)
+	if refusal != nil {
 		panic(refusal)
 	}
-	return protocol.AppendMessage(nil, message.RequestID(), full)
+	return unpacked
 }
 
 func (w *wiretap) recordReleaseRequest(open *protocol.Open) {
