@@ -132,6 +132,7 @@ func findUploader(payer, payee *connection) protocol.Candidate {
 	payee.call(&protocol.IssueTitleTicket{Title: "sequel"}, new(protocol.TitleTicketIssued))
 	payer.sendMessage(0, &protocol.Announce{Title: "title", Transports: 1})
 	payer.sendMessage(0, &protocol.Report{PlayMillis: 1})
+	payer.sendMessage(0, &protocol.PackedReport{PlayMillis: 1})
 	payer.sendMessage(0, new(protocol.Pong))
 	payer.sendMessage(0, &protocol.Outcomes{Outcomes: []protocol.Outcome{{Result: protocol.PairUnused}}})
 	payer.call(new(protocol.GetDirectory), new(protocol.Directory))
@@ -166,6 +167,9 @@ func payThreeTokens(payer, payee *connection, uploader protocol.Candidate) {
 	payee.call(&protocol.PackedRedeem{Shard: commitment.Terms.Chain.PayeeShard, Redemptions: []payword.Redemption{
 		{Terms: commitment.Terms, Anchor: commitment.Anchor, Index: 1, Token: chain.Token(1)},
 	}}, new(protocol.Redeemed))
+	payee.call(protocol.NewShortRedeem([]payword.Redemption{
+		{Terms: commitment.Terms, Anchor: commitment.Anchor, Index: 2, Token: chain.Token(2)},
+	}), new(protocol.Redeemed))
 	payee.call(&protocol.Redeem{Shard: commitment.Terms.Chain.PayeeShard, Redemptions: []payword.Redemption{
 		{Terms: commitment.Terms, Anchor: commitment.Anchor, Index: 3, Token: chain.Token(3), Final: true},
 	}}, new(protocol.Redeemed))
@@ -173,6 +177,23 @@ func payThreeTokens(payer, payee *connection, uploader protocol.Candidate) {
 		Session: started.Session, Sequence: 2, Chains: []protocol.ChainRequest{{Payee: uploader.Handle, Length: 1}},
 	}}, &opened)
 	payee.call(&protocol.RetireHandles{Nonces: []payword.Nonce{uploader.Handle.Nonce}}, new(protocol.HandlesRetired))
+}
+
+func savePackets(c *connection) {
+	c.sendMessage(0, &protocol.AcceptExtensions{PackedReplies: true})
+	open := protocol.Open{Session: payword.NewClientSession(), Sequence: 1, Chains: []protocol.ChainRequest{{Root: payword.Token{1}, Length: 1}}}
+	c.call(&protocol.Join{Open: open}, &protocol.PackedJoined{Reply: new(protocol.Joined), Request: &open})
+
+	// The reply to GetPollTime follows that to the next request.
+	c.sendMessage(0, new(protocol.GetPollTime))
+	var opened protocol.Opened
+	open.Sequence++
+	c.call(&open, &protocol.PackedOpened{Reply: &opened, Request: &open})
+	commitment := &opened.Results[0].Commitment
+	check(commitment.Verify(c.welcome.Parameters.FindPublicKey(commitment.Terms.KeyID)))
+	if refusal := c.receiveMessage(new(protocol.PollTime)); refusal != nil {
+		log.Fatal(refusal)
+	}
 }
 
 func buyQuality(c *connection) {
@@ -196,6 +217,7 @@ func main() {
 	payer, payee := connectGateway(dialer, os.Args[3]), connectGateway(dialer, os.Args[4])
 	payThreeTokens(payer, payee, findUploader(payer, payee))
 	buyQuality(payee)
+	savePackets(connectGateway(dialer, os.Args[3]))
 
 	// A Client carries the same messages.
 	viewer, err := client.New(client.Config{Directory: client.StaticGateways(os.Args[1]), Login: client.StaticLogin(os.Args[4]), Dialer: dialer})
