@@ -16,8 +16,29 @@ made the key number invalid. A browser can send nothing earlier than that header
 | The search of a viewer that is in no swarm | `Member` without spare capacity, `FindPeers` and `Leave` in one packet to the tracker | A search without a member needs a new item, which trackers of 0.5.0 refuse. A copy still counts as a search of the account, and so a few times as an introduction of its candidates |
 | The lease of the handshake | Released at the login, with a limit of 2,048 unproven connections | A thread has 208 leases, which suffice for logins of 250 ms. Holding one until the proof would have cut the rate of handshakes to about a third in a surge |
 | The key | Derived from `ticket.key`, with the previous one kept at a rotation | A file of its own would have the same holders. It would need a step in `init`, in each upgrade and in the chart, and every cluster that skipped the step would keep four round trips |
-| The response with status 101 | It leaves with the sealed reply | A write and two packets more, for a response on which the viewer cannot act |
+| The response with status 101 | It leaves with the sealed reply | A write and a packet more, for a response on which the viewer cannot act |
 | A symmetric ticket for reconnections | Not built. A frame without a `Join` is not sealed, so a reconnection has no public-key operation to save | A sealed reconnection gains nothing either: its redemptions must wait for the proof, which is the fourth round trip |
+
+## What it gains by itself
+
+These are three alternating pairs of runs of one commit, with and without the key in `bench`, before joins started rounds. Each had 4 reserved cores of a busy AMD EPYC host and the real-network flags.
+The workload was `finale.json` cut to 50 s, with 5,000 viewers and 10,272 joiners in 40 s, so that joins dominate. That is a surge, in which nine of ten proofs needed a frame of their own. Without a surge, all of 205 travelled with the offers.
+Neither variant carried its full load of payments, so these are no key numbers.
+
+| | Login after the upgrade | Sealed |
+| --- | --- | --- |
+| First commitment, median | 203, 205, 203 ms | 160, 160, 162 ms |
+| Its p99 | 256, 260, 252 ms | 197, 193, 195 ms |
+| The slowest | 284 ms, 306 ms, 38 s (not traced) | 230, 229, 230 ms |
+| CPU time of the gateways | 14.3, 15.6, 14.2 s | 14.8, 14.3, 14.5 s |
+| Packets in both directions, for each viewer-second | 0.710, 0.720, 0.708 | 0.679, 0.683, 0.682 |
+
+That is about 1.5 packets fewer for each join. `BenchmarkOpenLoginAndSealReply` takes 81 to 87 µs, which would be 0.9 s in these runs. The difference in CPU time is within the noise, probably because a sealed connection
+saves a write, a wake-up, a goroutine and the move of its socket to the Go runtime and back. Three quarters of the benchmark is the multiplication on P-256. The X25519 of CIRCL takes 34 µs on this host,
+and would save about 0.04 cores per million viewers on `finale.json`, which is a projection. Old TVs lack X25519 in WebCrypto, so it was not built.
+
+In Qt WebEngine (Chromium 87) on one such core, in three starts, the first whole seal took 4.0 to 4.5 ms, and later ones 1.5 to 1.7 ms. The page prepares the context while its wallet loads, which leaves 0.5 ms before the dial, and 0.8 to 1.0 ms for the first reply.
+A real TV was not measured.
 
 ## Counterexamples to the design
 
@@ -30,6 +51,8 @@ The client therefore gives them up unless it has seen a frame that is not sealed
 **Access that ends during the search.** A search can take seconds while a title moves. The expiry, the freeze and the kill switch are now checked again when it returns, for every join.
 
 **A freeze of an account that has only unproven connections.** The gateway applies a freeze only to accounts in its table, and the entry of such an account can expire first. The proof checks again.
+
+**The viewer's address behind a proxy.** The gateway read `X-Forwarded-For` only from a request that had arrived whole, and a sealed login can spread it over several TCP segments. It now waits for the rest of an upgrade request.
 
 ## The page
 

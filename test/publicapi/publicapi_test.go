@@ -3,6 +3,7 @@ package publicapi_test
 
 import (
 	"context"
+	"encoding/base64"
 	"fmt"
 	"os"
 	"os/exec"
@@ -67,7 +68,8 @@ func TestAnotherModuleUsesEveryCodeAndMessage(t *testing.T) {
 	}
 	issuer := testutil.Must(settings.LoadLoginIssuer())
 	output := runProgram(t, ".", viewer, settings.ListPublicAddresses()[0], filepath.Join(settings.Directory, "keys", "ca.crt"),
-		testutil.Must(issuer.IssueToken("payer", time.Hour, auth.Claims{})), testutil.Must(issuer.IssueToken("payee", time.Hour, auth.Claims{})))
+		testutil.Must(issuer.IssueToken("payer", time.Hour, auth.Claims{})), testutil.Must(issuer.IssueToken("payee", time.Hour, auth.Claims{})),
+		base64.StdEncoding.EncodeToString(testutil.Must(settings.LoadGatewayPublicKey())))
 
 	expected := []string{fmt.Sprintf("cash %d\n", earnings)}
 	for _, name := range listMessageNames(t) {

@@ -1,7 +1,7 @@
 // This program is built in a module of its own. It makes a payment with every message of
 // the viewer protocol, and prints "message NAME" or "code NAME ACTION" for each that it handles.
 //
-// Usage: viewer GATEWAY_ADDRESS CA_FILE PAYER_TOKEN PAYEE_TOKEN
+// Usage: viewer GATEWAY_ADDRESS CA_FILE PAYER_TOKEN PAYEE_TOKEN GATEWAY_KEY
 package main
 
 import (
@@ -17,6 +17,7 @@ import (
 	"github.com/novellastream/chunkpay/client"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
+	"github.com/novellastream/chunkpay/protocol/loginseal"
 )
 
 // chooseAction names what a viewer does about code, or returns "" for an undefined one.
@@ -209,6 +210,28 @@ func buyQuality(c *connection) {
 	c.call(&protocol.Spend{Session: started.Session, Sequence: 3, Purpose: protocol.PurposeQuality, Amount: purchase.Amount}, new(protocol.Spent))
 }
 
+// joinSealed logs in with the upgrade request, and proves that it can open the reply.
+func joinSealed(dialer *client.TLSDialer, token string) {
+	gatewayKey, err := protocol.ParseGatewayKey(os.Args[5])
+	check(err)
+	frame := protocol.AppendMessage(nil, 1, &protocol.Hello{Version: protocol.Version, LoginToken: token})
+	sealedLogin, sender, err := loginseal.SealLogin(gatewayKey, protocol.AppendMessage(frame, 2, new(protocol.Join)))
+	check(err)
+	conn, err := dialer.Dial(context.Background(), os.Args[1])
+	check(err)
+	selected, err := conn.(client.UpgradeConn).Upgrade(protocol.EncodeSealedLogin(sealedLogin))
+	if err != nil || selected != protocol.SealedSubprotocol {
+		log.Fatalf("the gateway has selected %q (%v)", selected, err)
+	}
+	c, sealed := &connection{Conn: conn}, new(protocol.Sealed)
+	if refusal := c.receiveMessage(sealed); refusal != nil {
+		log.Fatal(refusal)
+	}
+	_, proof, err := sender.OpenReply(sealed)
+	check(err)
+	c.sendMessage(0, &proof)
+}
+
 func main() {
 	authority, err := os.ReadFile(os.Args[2])
 	check(err)
@@ -217,6 +240,7 @@ func main() {
 	payer, payee := connectGateway(dialer, os.Args[3]), connectGateway(dialer, os.Args[4])
 	payThreeTokens(payer, payee, findUploader(payer, payee))
 	buyQuality(payee)
+	joinSealed(dialer, os.Args[3])
 	savePackets(connectGateway(dialer, os.Args[3]))
 
 	// A Client carries the same messages.
