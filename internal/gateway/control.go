@@ -15,7 +15,6 @@ import (
 	"github.com/novellastream/chunkpay/internal/config"
 	"github.com/novellastream/chunkpay/internal/gateway/budget"
 	"github.com/novellastream/chunkpay/internal/gateway/hub"
-	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/rpc/delivery"
 	"github.com/novellastream/chunkpay/internal/rpc/mtls"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
@@ -75,7 +74,7 @@ func (s *Server) sendDeliveries(ctx context.Context, deliveries []delivery.Deliv
 	return failure
 }
 
-func (s *Server) sendPlayback(ctx context.Context, rows []op.Playback) *protocol.Error {
+func (s *Server) sendPlayback(ctx context.Context, rows []delivery.Playback) *protocol.Error {
 	_, failure := callBroker[struct{}](ctx, s, rand.Perm, wire.MethodReportPlayback, rows)
 	return failure
 }

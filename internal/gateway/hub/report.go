@@ -6,7 +6,6 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/gateway/locality"
 	"github.com/novellastream/chunkpay/internal/gateway/telemetry"
-	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/rpc/delivery"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/protocol"
@@ -39,7 +38,7 @@ func (r *reportCollector) handleReport(v *viewer, message protocol.RawMessage) *
 	r.hub.Accounts.ChargeReport(v.account, &report)
 	r.hub.Metrics.RecordReport(&report)
 	r.deliveries.Add(v.account.ID, v.membership.Announce.Title, &report, r.hub.wallTime)
-	r.playback.Add(op.Audience{
+	r.playback.Add(delivery.Audience{
 		// Only the rollout is random. Freezes and the policies of networks affect both groups alike.
 		IsControl: !wire.IsInRollout(v.account.ID, r.hub.access.rolloutPercent),
 		Platform:  report.Platform, Network: r.networkNames[v.locality.Labels.Network],

@@ -3,7 +3,6 @@ package telemetry
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/internal/rpc/delivery"
 )
 
@@ -26,7 +25,7 @@ var (
 )
 
 // CollectPlayback exports the counters of each audience.
-func CollectPlayback(metrics chan<- prometheus.Metric, totals []op.Playback) {
+func CollectPlayback(metrics chan<- prometheus.Metric, totals []delivery.Playback) {
 	for _, row := range totals {
 		group, platform, network := delivery.FormatLabels(row.Audience)
 		export := func(description *prometheus.Desc, value float64, labels ...string) {

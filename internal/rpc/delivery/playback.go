@@ -25,6 +25,12 @@ const (
 	OtherNetwork = "other"
 )
 
+// A gateway uses these types through this package, as it does Delivery.
+type (
+	Audience = op.Audience
+	Playback = op.Playback
+)
+
 // FormatLabels returns the rollout group, the platform and the network of audience.
 func FormatLabels(audience op.Audience) (group, platform, network string) {
 	group, network = PeersGroup, audience.Network
