@@ -40,6 +40,8 @@ and would save about 0.04 cores per million viewers on `finale.json`, which is a
 In Qt WebEngine (Chromium 87) on one such core, in three starts, the first whole seal took 4.0 to 4.5 ms, and later ones 1.5 to 1.7 ms. The page prepares the context while its wallet loads, which leaves 0.5 ms before the dial, and 0.8 to 1.0 ms for the first reply.
 A real TV was not measured.
 
+The effect on offload is not measured. A joiner enters its swarm with its first offers, or at most 500 ms after its reply. My one comparison in `sim` had one core for each run, and both variants rebuffered 41 to 45% of the time, so it shows nothing.
+
 ## Counterexamples to the design
 
 **A session name from the future.** The ledger's deduplication makes all copies open one set of chains, except for [a name whose time was more than 2 minutes ahead](dated-session-names.md). Once the ledger has forgotten that name, a copy opens again.
