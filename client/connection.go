@@ -56,6 +56,8 @@ type connectionHost interface {
 	handleNewLink(now time.Time)
 	// findMessageDeadline returns when a message forces a frame, or zero.
 	findMessageDeadline(now time.Time) time.Time
+	// canWaitForPoll reports whether the next frame would wait for the same poll at its gateway.
+	canWaitForPoll() bool
 	// findFrameCause returns why a frame is due. It precedes appendMessages.
 	findFrameCause(now time.Time) FrameCause
 	// appendMessages appends the messages that have no reply, and starts the requests that join the frame.

@@ -35,3 +35,8 @@ func (n *connection) handlePollTime(message protocol.RawMessage, now time.Time) 
 	}
 	return nil
 }
+
+// canWaitForPoll implements connectionHost. A gateway passes on a join and a first open at once, and an exit cannot wait.
+func (c *Client) canWaitForPoll() bool {
+	return c.hasCommitment && !c.opener.join.isPending && !c.closing
+}

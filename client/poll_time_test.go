@@ -31,3 +31,28 @@ func TestFramesThatNobodyWaitsForFollowThePollTime(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyARequestOfTheSlowLaneWaitsForThePollTime(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		start           func(viewer *Client)
+		expectedToDelay bool
+	}{
+		"search":  {func(viewer *Client) { viewer.FindPeers(1) }, true},
+		"join":    {func(viewer *Client) { viewer.FindAndFundPeers(1, 1) }, false},
+		"suspend": {(*Client).Suspend, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSimulated(t, func(t *testing.T, f *fixture) {
+				f.PollInterval = 160 * time.Millisecond
+				downloader := f.startClient("downloader")
+				f.startPair(downloader, f.startClient("uploader")).transferChunks(1)
+				pollAt := time.Now().Truncate(f.PollInterval).Add(2 * f.PollInterval)
+				advanceTime(time.Until(pollAt) - 50*time.Millisecond)
+				f.takeFrames("downloader")
+				testCase.start(downloader)
+				advanceTime(time.Second)
+				testutil.RequireEqual(t, "frame leaves at the poll time", f.takeFrames("downloader")[0].At.Equal(pollAt), testCase.expectedToDelay)
+			})
+		})
+	}
+}

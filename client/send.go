@@ -24,7 +24,11 @@ func (n *connection) findFrameDeadline(now time.Time) time.Time {
 	if isDue(n.findSilenceDeadline(), now) && !n.env.closing {
 		return time.Time{} // The backlog waits, and shares one frame once the link delivers again.
 	}
-	return findEarliest(n.env.findRequestDeadline(), n.host.findMessageDeadline(now), n.env.times.ProbeAt(), link.findProofDeadline())
+	deadline := findEarliest(n.env.findRequestDeadline(), n.host.findMessageDeadline(now), n.env.times.ProbeAt(), link.findProofDeadline())
+	if n.host.canWaitForPoll() {
+		return n.env.times.DelayToPoll(deadline)
+	}
+	return deadline
 }
 
 // sendDueFrame sends one frame if a deadline forces it. It releases mutex during

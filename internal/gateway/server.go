@@ -132,9 +132,7 @@ func newServer(ctx context.Context, options Options) (*Server, error) {
 	})
 	s.hub.SubmitRequest = s.router.Submit
 	if s.connections.FlushDelay == 0 {
-		s.hub.FindArrivalDelay = func(arrivedAt time.Time) (delay, period time.Duration) {
-			return s.router.GetWindows().FindArrivalDelay(arrivedAt)
-		}
+		s.hub.FindArrivalDelay = s.router.FindArrivalDelay
 	}
 	s.addGauges()
 	s.addReadinessGauges()

@@ -26,6 +26,16 @@ func (r *Router) GetWindows() pacing.Windows {
 	return r.slowLane.Windows
 }
 
+// FindArrivalDelay is that of the present windows. Both results are 0 while no request waits for a window.
+func (r *Router) FindArrivalDelay(arrivedAt time.Time) (delay, period time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.pacer.IsLight(arrivedAt) {
+		return 0, 0
+	}
+	return r.slowLane.Windows.FindArrivalDelay(arrivedAt)
+}
+
 // handleWindowDivisor applies the highest divisor of any broker, since one that has just
 // started has not counted all gateways.
 func (l *link) handleWindowDivisor(payload []byte) error {

@@ -8,11 +8,17 @@ import (
 
 // A request waits at its gateway for the next batch, and after 40 ms the gateway's kernel acknowledges
 // it in a packet of its own. So a frame that nobody waits for leaves a little early, at a time that
-// the gateway has named, and its reply then carries the acknowledgement.
+// the gateway has named, and its reply then carries the acknowledgement. Another frame may spend
+// part of its wait at the viewer for the same gain, which does not delay its reply.
 
-// pollRefreshAge is the age from which a viewer asks for the gateway's phase again. Two
-// clocks drift apart by a few milliseconds in a minute, and the margin is about 8 ms.
-const pollRefreshAge = Period / 2
+const (
+	// pollRefreshAge is the age from which a viewer asks for the gateway's phase again. Two
+	// clocks drift apart by a few milliseconds in a minute, and the margin is about 8 ms.
+	pollRefreshAge = Period / 2
+	// maxPollWait limits DelayToPoll. A frame that then misses the poll waits for a whole
+	// interval more, and its reply should still arrive within 250 ms.
+	maxPollWait = 60 * time.Millisecond
+)
 
 // pollPhase describes the best times for a frame. The zero value prefers none.
 type pollPhase struct {
@@ -46,4 +52,13 @@ func (s *Schedule) AlignToPoll(deadline time.Time) time.Time {
 		return deadline
 	}
 	return deadline.Add(-(deadline.Sub(s.poll.bestAt) % s.poll.interval))
+}
+
+// DelayToPoll returns the first best time for a frame from dueAt on, if that is near, and otherwise dueAt.
+func (s *Schedule) DelayToPoll(dueAt time.Time) time.Time {
+	earlierAt := s.AlignToPoll(dueAt)
+	if laterAt := earlierAt.Add(s.poll.interval); earlierAt.Before(dueAt) && laterAt.Sub(dueAt) <= maxPollWait {
+		return laterAt
+	}
+	return dueAt
 }

@@ -37,3 +37,16 @@ func TestUnusablePollTimeChangesNoDeadline(t *testing.T) {
 		testutil.RequireEqual(t, name, schedule.PeriodicAt(), now.Add(Period))
 	}
 }
+
+func TestFrameWaitsOnlyForANearPollTime(t *testing.T) {
+	const interval = 120 * time.Millisecond
+	bestAt := time.Unix(1_800_000_000, 0)
+	untimed := NewSchedule(1)
+	timed := untimed.Apply(PollTimed{BestAt: bestAt, Interval: interval}, bestAt)
+	for offset, expected := range map[time.Duration]time.Duration{-5: -5, 0: 0, 1: 1, 59: 59, 60: 120, 119: 120, 120: 120, 1300: 1320} {
+		dueAt := bestAt.Add(offset * time.Millisecond)
+		testutil.RequireEqual(t, "time of the frame", timed.DelayToPoll(dueAt).Sub(bestAt), expected*time.Millisecond)
+		testutil.RequireEqual(t, "time without a poll", untimed.DelayToPoll(dueAt), dueAt)
+	}
+	testutil.RequireEqual(t, "no deadline", timed.DelayToPoll(time.Time{}).IsZero(), true)
+}

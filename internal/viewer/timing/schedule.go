@@ -73,7 +73,7 @@ func (FrameSent) apply(s Schedule, now time.Time) Schedule {
 type PeriodShortened struct{ EndAt time.Time }
 
 func (e PeriodShortened) apply(s Schedule, _ time.Time) Schedule {
-	s.periodicAt = FindEarliest(s.periodicAt, e.EndAt)
+	s.periodicAt = FindEarliest(s.periodicAt, s.AlignToPoll(e.EndAt))
 	return s
 }
 
