@@ -45,6 +45,12 @@ func (s *Server) readOccupancy() float64 {
 	return min(hostOccupancy, s.listener.readOccupancy())
 }
 
+// countAudience implements hub.Options.CountAudience. The listener must be an *acceptors.Member.
+func (s *Server) countAudience() int {
+	host := s.member.GetHostLoad()
+	return host.ConnectionCount / host.AcceptorCount
+}
+
 // expectsJoiners reports whether a login may arrive within the next window.
 func (s *Server) expectsJoiners() bool {
 	return s.member == nil || s.member.IsAccepting() || s.listener.sources.hasConnections()

@@ -52,7 +52,7 @@ type Options struct {
 	Listener net.Listener
 	// TicketSecret is the source of the keys of TLS session tickets.
 	TicketSecret []byte
-	// Hub gets its ScheduleFlush, ReadOccupancy and HoldTime from NewServer.
+	// Hub gets its ScheduleFlush, ReadOccupancy, CountAudience and HoldTime from NewServer.
 	Hub    *hub.Hub
 	Logger *slog.Logger
 	// IsReady reports whether the process may be elected to accept the host's connections.
@@ -108,6 +108,9 @@ func NewServer(options Options) (*Server, error) {
 	s.listener.trustedProxies = slices.Concat(cluster.Gateway.TrustedProxies, cluster.Gateway.ForwardingProxies)
 	s.listener.forwardingProxies, s.listener.logger = cluster.Gateway.ForwardingProxies, s.logger
 	s.hub.ReadOccupancy = s.readOccupancy
+	if s.member != nil {
+		s.hub.CountAudience = s.countAudience
+	}
 	s.hub.ScheduleFlush = s.driver.scheduleFlush
 	s.addGauges()
 	return s, nil

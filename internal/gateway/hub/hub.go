@@ -51,6 +51,9 @@ type Options struct {
 	ScheduleFlush func()
 	// ReadOccupancy, if not nil, returns the share of the connection limit that logins use.
 	ReadOccupancy func() float64
+	// CountAudience, if not nil, returns the viewers of the host for each process that accepts connections.
+	// The default is the number of the hub's own viewers.
+	CountAudience func() int
 	// FindArrivalDelay, if not nil, has the contract of [pacing.Windows.FindArrivalDelay].
 	FindArrivalDelay func(arrivedAt time.Time) (delay, period time.Duration)
 	// HoldTime is how long output may wait for other replies to the same viewer. If
@@ -202,6 +205,13 @@ func (h *Hub) getOccupancy() float64 {
 		return 0
 	}
 	return h.ReadOccupancy()
+}
+
+func (h *Hub) countAudience() int {
+	if h.CountAudience == nil {
+		return h.CountViewers()
+	}
+	return h.CountAudience()
 }
 
 // IsClosed reports whether Close has been called.

@@ -193,7 +193,7 @@ func (t *joinTable) takePairingDelay(j *join) time.Duration {
 	if j.state == joinReleasing || !j.request.Open.Urgent || h.now-h.viewers.findViewer(j.peer).connectedAt > maxJoinerAge {
 		return 0
 	}
-	delay := h.surge.takePairingDelay(h.CountViewers(), h.now)
+	delay := h.surge.takePairingDelay(h.countAudience(), h.now)
 	if delay > 0 {
 		h.Metrics.DelayedJoins.Inc()
 	}

@@ -55,7 +55,8 @@ func (p *surgePacer) recordDeparture(connectedAt, now time.Duration) {
 	}
 }
 
-// takePairingDelay returns how long a joiner waits before it offers pairs. The process has viewerCount connections.
+// takePairingDelay returns how long a joiner waits before it offers pairs. The process accepts
+// the joiners of an audience of viewerCount, most of which other processes of its host may serve.
 func (p *surgePacer) takePairingDelay(viewerCount int, now time.Duration) time.Duration {
 	p.advanceInterval(now)
 	establishedCount := viewerCount - p.arrivalCounts[0] - p.arrivalCounts[1]

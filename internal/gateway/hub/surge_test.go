@@ -63,5 +63,12 @@ func TestJoinedNamesAPairingDelayOnlyToNewViewersInASurge(t *testing.T) {
 		testutil.RequireEqual(t, "first delay", delays[0], 0)
 		testutil.RequireEqual(t, "last delay", delays[10], 2*time.Second)
 		testutil.RequireEqual(t, "delay after a seek", readDelay(audience[0]), 0)
+
+		// The process now accepts for a host whose other processes are full.
+		f.CountAudience = func() int { return 100 * minEstablishedCount }
+		time.Sleep(2 * arrivalInterval)
+		for index := range 11 {
+			testutil.RequireEqual(t, "delay on a large host", readDelay(join(fmt.Sprint("later-joiner-", index))), 0)
+		}
 	})
 }
