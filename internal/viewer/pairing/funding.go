@@ -23,11 +23,12 @@ const (
 
 	// reserveDuration is how long the standby pairs should last at the mean rate of churn.
 	// It exceeds the time between periodic frames, since ends come in bursts.
-	reserveDuration = 100 * time.Second
-	// assumedPairLifetime gives the rate of churn of a new viewer.
-	assumedPairLifetime = 2 * time.Minute
-	// churnTimeConstant is the averaging time of that rate.
-	churnTimeConstant = 3 * time.Minute
+	reserveDuration = 90 * time.Second
+	// A new viewer's rate of churn is that of pairs with assumedPairLifetime, observed for assumedChurnTime.
+	assumedPairLifetime, assumedChurnTime = 2 * time.Minute, 3 * time.Minute
+	// churnTimeConstant is the averaging time of that rate. With a shorter one, the reserve follows chance
+	// and waves of exits, and more of its chains never pay. See journal/decisions/unused-chains.md.
+	churnTimeConstant = 10 * time.Minute
 )
 
 // funds keeps a viewer that cannot pay from offering pairs.
@@ -98,14 +99,16 @@ func (p *Planner) HandleFunding(pair *Pair, now time.Time) []*payword.Commitment
 
 // churnEstimate measures how often the pairs in slots end.
 type churnEstimate struct {
-	// endCount is the number of ends, decayed with churnTimeConstant to updatedAt.
-	endCount  float64
-	updatedAt time.Time
+	// endCount is the number of ends in observedSeconds. Both are decayed with churnTimeConstant to updatedAt.
+	endCount, observedSeconds float64
+	updatedAt                 time.Time
 }
 
 func (c *churnEstimate) decay(now time.Time) {
-	if elapsed := now.Sub(c.updatedAt); elapsed > churnTimeConstant/32 {
-		c.endCount *= math.Exp(-float64(elapsed) / float64(churnTimeConstant))
+	if elapsed := now.Sub(c.updatedAt); elapsed > churnTimeConstant/128 {
+		weight := math.Exp(-float64(elapsed) / float64(churnTimeConstant))
+		c.endCount *= weight
+		c.observedSeconds = weight*c.observedSeconds + (1-weight)*churnTimeConstant.Seconds()
 		c.updatedAt = now
 	}
 }
@@ -120,9 +123,10 @@ func (c *churnEstimate) recordEnd(now time.Time) {
 // computeReserveSize returns the number of standby pairs to keep. One Open funds them all.
 func (c *churnEstimate) computeReserveSize(slotCount int, now time.Time) int {
 	if c.updatedAt.IsZero() {
-		c.endCount, c.updatedAt = float64(slotCount)*float64(churnTimeConstant)/float64(assumedPairLifetime), now
+		c.observedSeconds, c.updatedAt = assumedChurnTime.Seconds(), now
+		c.endCount = float64(slotCount) * c.observedSeconds / assumedPairLifetime.Seconds()
 	}
 	c.decay(now)
-	size := math.Ceil(c.endCount * float64(reserveDuration) / float64(churnTimeConstant))
+	size := math.Ceil(c.endCount / c.observedSeconds * reserveDuration.Seconds())
 	return int(min(max(size, 1), protocol.MaxChainsPerOpen))
 }

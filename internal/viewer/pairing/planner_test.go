@@ -140,6 +140,19 @@ func TestReserveFollowsChurn(t *testing.T) {
 	}
 }
 
+func TestReserveOfAnOldViewerResistsAWaveOfExits(t *testing.T) {
+	var churn churnEstimate
+	now := time.Unix(1000, 0)
+	for end := now.Add(time.Hour); now.Before(end); now = now.Add(30 * time.Second) {
+		churn.computeReserveSize(6, now)
+		churn.recordEnd(now)
+	}
+	for range 6 {
+		churn.recordEnd(now)
+	}
+	testutil.RequireEqual(t, "reserve for three ends in 90 s, after six at once", churn.computeReserveSize(6, now), 4)
+}
+
 func TestLostUploaderIsReplacedFromTheReserve(t *testing.T) {
 	f := newFixture(t, 3)
 	f.join()
