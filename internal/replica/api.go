@@ -48,7 +48,7 @@ var (
 // Defaults for the zero values in Config.
 const (
 	DefaultRebuildDelay    = time.Minute
-	DefaultSnapshotLogSize = 8 << 20
+	DefaultSnapshotLogSize = 4 << 20
 	DefaultMinFreeSpace    = 256 << 20
 )
 

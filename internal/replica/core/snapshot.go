@@ -17,8 +17,6 @@ const (
 	maxSnapshotSends = 3
 	// snapshotRetryTicks is the delay after a failure to save or send.
 	snapshotRetryTicks = 20
-	// smallStateSize is in bytes. A log of that size is replayed in about 0.3 s.
-	smallStateSize = 32 << 20
 	// maxLogGrowth bounds the log, which is also in memory, while snapshots cannot be saved.
 	// It is a multiple of the size at which a snapshot is due.
 	maxLogGrowth = 4
@@ -123,11 +121,11 @@ func (r *replica) isBlockedBySnapshot() bool {
 
 // getLogGrowth returns the size of the applied log as a multiple of the size at which a snapshot is due.
 func (r *replica) getLogGrowth() float64 {
-	// The log may grow to the size of a small state or half that of a large one,
-	// which bounds both the write amplification and the replay at start. The threshold
+	// The log may grow to half the size of the state, which bounds the write
+	// amplification, the log's memory and the replay at start. The threshold
 	// varies by replica, so that the replicas of a group do not all save at once.
 	snapshot := r.state.Snapshot
-	threshold := max(r.core.config.SnapshotLogSize, int(min(snapshot.File.Size, smallStateSize)), int(snapshot.File.Size/2))
+	threshold := max(r.core.config.SnapshotLogSize, int(snapshot.File.Size/2))
 	threshold += threshold / 64 * int(hashPair(r.group.id, r.core.config.ID)%16)
 	return float64(r.log.getSize(snapshot.Index, r.applier.dispatchedIndex)) / float64(threshold)
 }
