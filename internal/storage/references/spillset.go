@@ -10,6 +10,8 @@ import (
 	"strings"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/novellastream/chunkpay/internal/base/durable"
 	"github.com/novellastream/chunkpay/internal/base/sys/filelimit"
 	"github.com/novellastream/chunkpay/internal/ledger"
@@ -19,6 +21,9 @@ import (
 // maxLookupBacklog is the number of spills that LookUp indexes itself. With more,
 // the caller is better served by another broker.
 const maxLookupBacklog = 16
+
+// concurrentWriteCount is the number of tables that spill together.
+const concurrentWriteCount = 3
 
 // SpillSet maintains the spills of one shard on a broker. Its methods are safe for concurrent use.
 type SpillSet struct {
@@ -65,17 +70,25 @@ func (s *SpillSet) Flush() error {
 	queue := maps.Clone(s.queue)
 	s.queueMutex.Unlock()
 	spills := s.ledger.ListSpills()
+	// The lookups of an import wait for the files of the last spill, so their syncs overlap.
+	var writes errgroup.Group
+	writes.SetLimit(concurrentWriteCount)
 	for index, file := range queue {
-		// The replica may have been reset since.
-		if index < len(spills) && ledger.VerifySpill(spills, index, file) == nil {
-			if err := s.Store.Write(spills, index, file); err != nil {
-				return err
-			}
-		}
-		s.queueMutex.Lock()
-		delete(s.queue, index)
-		s.queueMutex.Unlock()
+		writes.Go(func() error { return s.writeQueuedFile(spills, index, file) })
 	}
+	return writes.Wait()
+}
+
+func (s *SpillSet) writeQueuedFile(spills []ledger.Spill, index int, file []byte) error {
+	// The replica may have been reset since.
+	if index < len(spills) && ledger.VerifySpill(spills, index, file) == nil {
+		if err := s.Store.Write(spills, index, file); err != nil {
+			return err
+		}
+	}
+	s.queueMutex.Lock()
+	defer s.queueMutex.Unlock()
+	delete(s.queue, index)
 	return nil
 }
 
