@@ -128,6 +128,7 @@ func (s *Shard) ensureAccount(id *payword.AccountID) (index uint32, row *account
 	index, found := s.accounts.findRow((*[16]byte)(id))
 	if !found {
 		index = s.accounts.insertRow(&s.versions, (*[16]byte)(id))
+		s.sessionIndex.heads.Extend(s.accounts.rowCount)
 	}
 	return index, s.accounts.editRow(&s.versions, index)
 }

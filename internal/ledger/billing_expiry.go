@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/paged"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
@@ -171,31 +172,31 @@ type expiry struct {
 
 // expiryQueue is a heap of the expiring lots that are not due. It is derived
 // data: snapshots omit it, and its order is total.
-type expiryQueue []expiry
+type expiryQueue struct{ elements paged.Array[expiry] }
 
 func (s *state) rebuildExpiryQueue() {
 	for index := range s.lots.rowCount {
 		if lot := &s.lots.readRow(index).value; lot.isDue == 0 {
-			s.expiries = append(s.expiries, expiry{lot.expiresAt, index})
+			s.expiries.elements.Append(expiry{lot.expiresAt, index})
 		}
 	}
 	heap.Init(&s.expiries)
 }
 
-func (q expiryQueue) hasDue(now int64) bool { return len(q) > 0 && q[0].expiresAt <= now }
+func (q *expiryQueue) hasDue(now int64) bool { return q.Len() > 0 && q.elements.At(0).expiresAt <= now }
 
-func (q expiryQueue) Len() int { return len(q) }
+func (q *expiryQueue) Len() int { return int(q.elements.Len()) }
 
-func (q expiryQueue) Less(i, j int) bool {
-	return cmp.Or(cmp.Compare(q[i].expiresAt, q[j].expiresAt), cmp.Compare(q[i].lotIndex, q[j].lotIndex)) < 0
+func (q *expiryQueue) Less(i, j int) bool {
+	left, right := q.elements.At(uint32(i)), q.elements.At(uint32(j))
+	return cmp.Or(cmp.Compare(left.expiresAt, right.expiresAt), cmp.Compare(left.lotIndex, right.lotIndex)) < 0
 }
 
-func (q expiryQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
-
-func (q *expiryQueue) Push(element any) { *q = append(*q, element.(expiry)) }
-
-func (q *expiryQueue) Pop() any {
-	last := (*q)[len(*q)-1]
-	*q = (*q)[:len(*q)-1]
-	return last
+func (q *expiryQueue) Swap(i, j int) {
+	left, right := q.elements.At(uint32(i)), q.elements.At(uint32(j))
+	*left, *right = *right, *left
 }
+
+func (q *expiryQueue) Push(element any) { q.elements.Append(element.(expiry)) }
+
+func (q *expiryQueue) Pop() any { return q.elements.RemoveLast() }

@@ -71,17 +71,21 @@ func (l chainLocation[Value]) prefetchChain(list *prefetch.List) *Value {
 
 func (t *keyedTable[Value]) prefetchSlot(list *prefetch.List, key *[16]byte) (hash uint32) {
 	hash = hashKey(key)
-	if len(t.slots) > 0 {
-		prefetch.Add(list, &t.slots[computeHomeSlot(hash, len(t.slots))])
+	if t.index.segmentCount > 0 {
+		segment, position := t.index.locateHash(hash)
+		prefetch.Add(list, &segment[position])
 	}
 	return hash
 }
 
 // prefetchMatch requests the first row whose key has hash, and returns its index, or math.MaxUint32.
 func (t *keyedTable[Value]) prefetchMatch(list *prefetch.List, hash uint32) uint32 {
-	for position := computeHomeSlot(hash, len(t.slots)); position < len(t.slots) && t.slots[position] != 0; position++ {
-		if uint32(t.slots[position]>>32) == hash {
-			index := uint32(t.slots[position]) - 1
+	if t.index.segmentCount == 0 {
+		return math.MaxUint32
+	}
+	for segment, position := t.index.locateHash(hash); position < len(segment) && segment[position] != 0; position++ {
+		if uint32(segment[position]>>32) == hash {
+			index := uint32(segment[position]) - 1
 			t.prefetchRow(list, index)
 			return index
 		}
@@ -164,7 +168,7 @@ func (s *Shard) prefetchOperations(operations []op.Operation, number int) {
 	if window := ring.getState(number + 1); selectWindow(operations, number+1) != nil {
 		s.prefetchPayers(window)
 		for _, accountIndex := range window.sessionOwners {
-			// An op.StartGeneration may have emptied the index since prefetchRows.
+			// An account without a session gives an index beyond the tables.
 			row := s.sessionIndex.readHead(accountIndex) - 1
 			s.prefetchSession(&s.prefetchList, row)
 			s.sessionNames.prefetchRow(&s.prefetchList, row)
@@ -230,8 +234,8 @@ func (s *Shard) prefetchRows(operations []op.Operation, window *windowState) {
 		if !isOpen {
 			continue
 		}
-		if uint64(accountIndex) < uint64(len(s.sessionIndex.heads)) {
-			prefetch.Add(list, &s.sessionIndex.heads[accountIndex])
+		if accountIndex < s.sessionIndex.heads.Len() {
+			prefetch.Add(list, s.sessionIndex.heads.At(accountIndex))
 			window.sessionOwners = append(window.sessionOwners, accountIndex)
 		} else if row := uint32(open.Session.Number); window.hashes[index] == 0 && row < s.sessions.rowCount {
 			s.accounts.prefetchRow(list, s.sessions.readRow(row).accountIndex)

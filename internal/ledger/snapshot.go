@@ -33,7 +33,7 @@ func (s *Shard) Snapshot() *Snapshot {
 	snapshot.deposits, snapshot.claims = s.deposits.cloneRows(), s.claims.cloneRows()
 	snapshot.extensions, snapshot.names, snapshot.sessions = s.extensions.clone(), s.names.clone(), s.sessions.clone()
 	snapshot.billCredits, snapshot.sessionNames, snapshot.sessionIndex = s.billCredits.clone(), s.sessionNames.clone(), sessionIndex{}
-	snapshot.funds, snapshot.lots, snapshot.expiries = keyedTable[funds]{table: s.funds.clone()}, keyedTable[lot]{table: s.lots.clone()}, nil
+	snapshot.funds, snapshot.lots, snapshot.expiries = keyedTable[funds]{table: s.funds.clone()}, keyedTable[lot]{table: s.lots.clone()}, expiryQueue{}
 	snapshot.expiryAnchors = nil
 	snapshot.assignments = s.assignments.clone()
 	snapshot.correctionLists = keyedTable[correctionList]{table: s.correctionLists.clone()}

@@ -2,8 +2,9 @@ package ledger
 
 import (
 	"hash/maphash"
-	"math/bits"
 	"slices"
+
+	"github.com/novellastream/chunkpay/internal/base/paged"
 )
 
 // versions implements copy-on-write. Each page and block records the version
@@ -55,7 +56,7 @@ func (p *page[Row]) unshare(v *versions) {
 // appendRow appends a zero row and returns its index.
 func (t *table[Row]) appendRow(v *versions) uint32 {
 	if t.rowCount%rowsPerPage == 0 {
-		t.pages = append(t.pages, page[Row]{rows: allocateWritable[Row](rowsPerPage), version: v.current})
+		t.pages = append(t.pages, page[Row]{rows: paged.MakeWritable[Row](rowsPerPage), version: v.current})
 	}
 	t.rowCount++
 	return t.rowCount - 1
@@ -74,11 +75,7 @@ type keyedRow[Value any] struct {
 // keyedTable is a table with a hash index on a 16-byte key.
 type keyedTable[Value any] struct {
 	table[keyedRow[Value]]
-	// slots is an open-addressing index with linear probing. A slot is zero, or
-	// holds the key's hash in its upper half and the row index plus 1 in its
-	// lower half. It is derived data: snapshots omit it, and the state never
-	// depends on its order.
-	slots []uint64
+	index hashIndex
 }
 
 // keySeed is random because a payer chooses the IDs of its payees.
@@ -86,20 +83,14 @@ var keySeed = maphash.MakeSeed()
 
 func hashKey(key *[16]byte) uint32 { return uint32(maphash.Bytes(keySeed, key[:])) }
 
-// computeHomeSlot maps hash to a slot monotonically, so that growing the index
-// reads and writes it in order.
-func computeHomeSlot(hash uint32, slotCount int) int {
-	return int(uint64(hash) * uint64(slotCount) >> 32)
-}
-
 // findRow returns the index of the row with key.
 func (t *keyedTable[Value]) findRow(key *[16]byte) (index uint32, found bool) {
-	if len(t.slots) == 0 {
+	if t.index.segmentCount == 0 {
 		return 0, false
 	}
 	hash := hashKey(key)
-	for position := computeHomeSlot(hash, len(t.slots)); t.slots[position] != 0; position = (position + 1) & (len(t.slots) - 1) {
-		slot := t.slots[position]
+	for segment, position := t.index.locateHash(hash); segment[position] != 0; position = segment.advancePosition(position) {
+		slot := segment[position]
 		if uint32(slot>>32) == hash && t.readRow(uint32(slot)-1).key == *key {
 			return uint32(slot) - 1, true
 		}
@@ -111,16 +102,8 @@ func (t *keyedTable[Value]) findRow(key *[16]byte) (index uint32, found bool) {
 func (t *keyedTable[Value]) insertRow(v *versions, key *[16]byte) uint32 {
 	index := t.appendRow(v)
 	t.editRow(v, index).key = *key
-	if slotCount := countSlots(t.rowCount); slotCount > len(t.slots) {
-		oldSlots := t.slots
-		t.slots = allocateWritable[uint64](slotCount)
-		for _, slot := range oldSlots {
-			if slot != 0 {
-				insertSlot(t.slots, slot)
-			}
-		}
-	}
-	insertSlot(t.slots, t.buildSlot(index))
+	t.index.reserveRows(t.rowCount)
+	t.index.insertSlot(t.buildSlot(index))
 	return index
 }
 
@@ -135,14 +118,15 @@ func (t *keyedTable[Value]) ensureValue(v *versions, key *[16]byte) *Value {
 
 // rebuildIndex derives the index from the rows.
 func (t *keyedTable[Value]) rebuildIndex() {
-	t.slots = allocateWritable[uint64](countSlots(t.rowCount))
+	t.index = hashIndex{}
+	t.index.reserveRows(t.rowCount)
 	// Hashing a page before inserting it lets the cache misses overlap.
 	pending := make([]uint64, 0, rowsPerPage)
 	for index := range t.rowCount {
 		pending = append(pending, t.buildSlot(index))
 		if len(pending) == cap(pending) || index == t.rowCount-1 {
 			for _, slot := range pending {
-				insertSlot(t.slots, slot)
+				t.index.insertSlot(slot)
 			}
 			pending = pending[:0]
 		}
@@ -151,24 +135,4 @@ func (t *keyedTable[Value]) rebuildIndex() {
 
 func (t *keyedTable[Value]) buildSlot(index uint32) uint64 {
 	return uint64(hashKey(&t.readRow(index).key))<<32 | uint64(index+1)
-}
-
-// countSlots returns the power of two that keeps the load factor under 3/4.
-func countSlots(rowCount uint32) int { return 1 << bits.Len64(uint64(rowCount)*4/3+8) }
-
-func insertSlot(slots []uint64, slot uint64) {
-	position := computeHomeSlot(uint32(slot>>32), len(slots))
-	for slots[position] != 0 {
-		position = (position + 1) & (len(slots) - 1)
-	}
-	slots[position] = slot
-}
-
-// allocateWritable is make, followed by a write to every page. If a read came
-// first, the kernel would map its shared zero page, and the write would then
-// fault again and interrupt every other core to flush its TLB.
-func allocateWritable[Element any](count int) []Element {
-	elements := make([]Element, count)
-	clear(elements)
-	return elements
 }

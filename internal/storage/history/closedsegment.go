@@ -26,12 +26,13 @@ type closedAccount struct {
 // captureSegmentLocked reads the closing totals at once. Keeping the snapshot for
 // BuildRecords instead would make Apply copy most of the shard.
 func (r *Recorder) captureSegmentLocked() *ClosedSegment {
-	snapshot, active := r.Ledger.Snapshot(), r.totals.flush()
+	snapshot := r.Ledger.Snapshot()
 	defer snapshot.Release()
-	accounts := make([]closedAccount, len(active.indexes))
-	for row, accountIndex := range active.indexes {
-		id, balance := snapshot.ReadBalanceAt(accountIndex)
-		accounts[row] = closedAccount{id, SumBalance(balance), active.chains[row]}
+	r.totals.flush()
+	accounts := make([]closedAccount, r.totals.indexes.Len())
+	for row := range r.totals.indexes.Len() {
+		id, balance := snapshot.ReadBalanceAt(*r.totals.indexes.At(row))
+		accounts[row] = closedAccount{id, SumBalance(balance), *r.totals.chains.At(row)}
 	}
 	return &ClosedSegment{
 		Segment: r.catalog.Open, Erasures: r.catalog.Erasures, accounts: accounts, items: r.items,

@@ -115,6 +115,8 @@ func (r *Recorder) Apply(entry []byte, results *ledger.Results) error {
 	if err := r.Ledger.Apply(entry, results); err != nil {
 		return err
 	}
+	accountCount := r.Ledger.CountAccounts()
+	r.totals.rowNumbers.Extend(accountCount)
 	if len(r.erasedItemCounts) > 0 {
 		// One entry can erase thousands of accounts, and each rewrite copies all items.
 		r.items = r.items.removeNotes(func(account payword.AccountID) uint32 { return r.erasedItemCounts[account] })
@@ -131,7 +133,7 @@ func (r *Recorder) Apply(entry []byte, results *ledger.Results) error {
 	}
 	r.endLossesLocked(timeMillis)
 	// Replicas start their histories at different entries during an upgrade, and agree from its end on.
-	if startsGeneration || r.Ledger.Version() != previousVersion || r.isSegmentFullLocked() {
+	if startsGeneration || r.Ledger.Version() != previousVersion || r.isSegmentFullLocked(accountCount) {
 		r.closeSegmentLocked()
 	}
 	return nil
@@ -152,8 +154,8 @@ func (r *Recorder) endLossesLocked(timeMillis int64) {
 	}
 }
 
-func (r *Recorder) isSegmentFullLocked() bool {
-	return r.items.count >= minSegmentItemCount && r.items.count >= min(r.Ledger.CountAccounts()/accountsPerItem, maxSegmentItemCount)
+func (r *Recorder) isSegmentFullLocked(accountCount uint32) bool {
+	return r.items.count >= minSegmentItemCount && r.items.count >= min(accountCount/accountsPerItem, maxSegmentItemCount)
 }
 
 func (r *Recorder) recordActivities(activities []ledger.Activity) {
@@ -227,7 +229,8 @@ func (r *Recorder) closeSegmentLocked() {
 	r.catalog.Payments = addPayments(r.catalog.Payments, r.getOpenPaymentsLocked())
 	r.catalog.Closed = retainLastDays(append(slices.Clip(r.catalog.Closed), segment))
 	r.catalog.Open = newEmptySegment(segment.End, segment.EndMillis)
-	r.segmentContent = segmentContent{}
+	r.totals.removeRows()
+	r.segmentContent = segmentContent{totals: r.totals}
 }
 
 func newEmptySegment(position ledger.Position, timeMillis int64) Segment {

@@ -49,8 +49,7 @@ type trailer struct {
 func (r *Recorder) Snapshot() *Snapshot {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	active := r.totals.flush()
-	active.chains = slices.Clone(active.chains) // indexes is append-only
+	active := r.totals.copyRows()
 	return &Snapshot{r.Ledger.Snapshot(), trailer{r.catalog, active, r.items, r.payments, slices.Clone(r.deliveries.Rows), slices.Clone(r.playback.Rows)}}
 }
 
@@ -169,7 +168,8 @@ func (r *Recorder) Restore(input io.Reader) error {
 			return fmt.Errorf("%w: history trailer: %w", ledger.ErrCorruptSnapshot, err)
 		}
 	}
-	r.catalog, r.segmentContent = t.catalog, segmentContent{totals: newTotalsTable(t.active), items: t.items, payments: t.payments}
+	totals := newTotalsTable(t.active, r.Ledger.CountAccounts())
+	r.catalog, r.segmentContent = t.catalog, segmentContent{totals: totals, items: t.items, payments: t.payments}
 	r.deliveries.Add(t.deliveries...)
 	r.playback.Add(t.playback...)
 	return nil

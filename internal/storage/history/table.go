@@ -1,6 +1,7 @@
 package history
 
 import (
+	"github.com/novellastream/chunkpay/internal/base/paged"
 	"github.com/novellastream/chunkpay/internal/base/sys/prefetch"
 	"github.com/novellastream/chunkpay/internal/ledger"
 )
@@ -16,35 +17,31 @@ type activeAccounts struct {
 // totalsTable sums the chain totals of the open segment. It is written for every
 // redemption and settlement, so it neither hashes nor compares account IDs.
 type totalsTable struct {
-	rows activeAccounts
-	// rowNumbers maps the index of an account to its row plus 1, or to 0. It ends at the last active account.
-	rowNumbers []uint32
+	// indexes and chains are the rows, as in activeAccounts.
+	indexes paged.Array[uint32]
+	chains  paged.Array[ChainTotals]
+	// rowNumbers maps the index of an account to its row plus 1, or to 0. It grows with the accounts
+	// and outlasts the segment, so that the first movement of the last account does not allocate all of it.
+	rowNumbers paged.Array[uint32]
 	// newer and older are the last two batches, which are not in the rows yet. The row numbers of
 	// newer and the rows of older are being prefetched while the ledger produces the next batch.
 	newer, older []ledger.Activity
 	prefetchList prefetch.List
 }
 
-func newTotalsTable(active activeAccounts) totalsTable {
-	t := totalsTable{rows: active}
+func newTotalsTable(active activeAccounts, accountCount uint32) (t totalsTable) {
+	t.rowNumbers.Extend(accountCount)
 	for row, accountIndex := range active.indexes {
-		t.setRowNumber(accountIndex, uint32(row+1))
+		t.appendRow(accountIndex, active.chains[row])
 	}
 	return t
 }
 
 func (t *totalsTable) getRowNumber(accountIndex uint32) uint32 {
-	if int(accountIndex) < len(t.rowNumbers) {
-		return t.rowNumbers[accountIndex]
+	if accountIndex < t.rowNumbers.Len() {
+		return *t.rowNumbers.At(accountIndex)
 	}
 	return 0
-}
-
-func (t *totalsTable) setRowNumber(accountIndex, number uint32) {
-	if missingCount := int(accountIndex) + 1 - len(t.rowNumbers); missingCount > 0 {
-		t.rowNumbers = append(t.rowNumbers, make([]uint32, missingCount)...)
-	}
-	t.rowNumbers[accountIndex] = number
 }
 
 func (t *totalsTable) addActivities(activities []ledger.Activity) {
@@ -52,42 +49,56 @@ func (t *totalsTable) addActivities(activities []ledger.Activity) {
 		activity := &t.older[index]
 		number := t.getRowNumber(activity.AccountIndex)
 		if number == 0 {
-			number = t.appendRow(activity.AccountIndex)
+			number = t.appendRow(activity.AccountIndex, ChainTotals{})
 		}
-		t.rows.chains[number-1].add(ChainTotals{Paid: activity.Paid, Refunded: activity.Refunded, Earned: activity.Earned, Fees: activity.Fees})
+		t.chains.At(number - 1).add(ChainTotals{Paid: activity.Paid, Refunded: activity.Refunded, Earned: activity.Earned, Fees: activity.Fees})
 	}
 	t.older, t.newer = t.newer, append(t.older[:0], activities...)
 	for index := range t.older {
 		if number := t.getRowNumber(t.older[index].AccountIndex); number != 0 {
-			prefetch.Add(&t.prefetchList, &t.rows.chains[number-1].Paid)
+			prefetch.Add(&t.prefetchList, &t.chains.At(number-1).Paid)
 		}
 	}
 	for index := range activities {
-		if accountIndex := activities[index].AccountIndex; int(accountIndex) < len(t.rowNumbers) {
-			prefetch.Add(&t.prefetchList, &t.rowNumbers[accountIndex])
+		if accountIndex := activities[index].AccountIndex; accountIndex < t.rowNumbers.Len() {
+			prefetch.Add(&t.prefetchList, t.rowNumbers.At(accountIndex))
 		}
 	}
 	t.prefetchList.Flush()
 }
 
-func (t *totalsTable) appendRow(accountIndex uint32) (number uint32) {
-	t.rows = activeAccounts{append(t.rows.indexes, accountIndex), append(t.rows.chains, ChainTotals{})}
-	number = uint32(len(t.rows.chains))
-	t.setRowNumber(accountIndex, number)
-	return number
+func (t *totalsTable) appendRow(accountIndex uint32, chains ChainTotals) (number uint32) {
+	t.indexes.Append(accountIndex)
+	t.chains.Append(chains)
+	t.rowNumbers.Extend(accountIndex + 1)
+	*t.rowNumbers.At(accountIndex) = t.chains.Len()
+	return t.chains.Len()
 }
 
-// flush adds the pending batches to the rows, and returns the rows.
-func (t *totalsTable) flush() activeAccounts {
+// flush adds the pending batches to the rows.
+func (t *totalsTable) flush() {
 	t.addActivities(nil)
 	t.addActivities(nil)
-	return t.rows
+}
+
+// copyRows returns a copy of the rows, with the pending batches.
+func (t *totalsTable) copyRows() activeAccounts {
+	t.flush()
+	return activeAccounts{t.indexes.CopyToSlice(), t.chains.CopyToSlice()}
+}
+
+// removeRows empties the table for the next segment.
+func (t *totalsTable) removeRows() {
+	for row := range t.indexes.Len() {
+		*t.rowNumbers.At(*t.indexes.At(row)) = 0
+	}
+	*t = totalsTable{rowNumbers: t.rowNumbers}
 }
 
 func (t *totalsTable) getTotals(accountIndex uint32) ChainTotals {
 	t.flush()
 	if number := t.getRowNumber(accountIndex); number != 0 {
-		return t.rows.chains[number-1]
+		return *t.chains.At(number - 1)
 	}
 	return ChainTotals{}
 }
