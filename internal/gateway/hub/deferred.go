@@ -25,7 +25,7 @@ func (o *outbox) deferMessage(v *viewer, requestID uint32, message protocol.Mess
 // commitDeferredOutput moves the deferred messages of v to its output.
 func (o *outbox) commitDeferredOutput(v *viewer) {
 	deferred := v.deferredOutput
-	v.deferredOutput = nil
+	v.deferredOutput, v.cancelledOutputSize = nil, 0
 	for message := range splitMessages(deferred) {
 		o.commitOutput(v, append(o.beginOutput(v), message...))
 	}
@@ -46,8 +46,11 @@ func splitMessages(output []byte) func(yield func(protocol.RawMessage) bool) {
 
 // cancelDeferredReleases follows a protocol.RetireHandles of payee. A page that closes cannot act on the
 // releases in its last reply, and their payers' own cancellations may have come before the retirement.
+// Each release is cancelled once, or a payee could use up its payer's budget by repeating the retirement.
 func (r *releaser) cancelDeferredReleases(payee *viewer) {
-	for message := range splitMessages(payee.deferredOutput) {
+	uncancelled := payee.deferredOutput[payee.cancelledOutputSize:]
+	payee.cancelledOutputSize = uint16(len(payee.deferredOutput))
+	for message := range splitMessages(uncancelled) {
 		var signal protocol.Signal
 		var commitment payword.Commitment
 		if message.Type() == protocol.TypeSignal && message.Decode(&signal) == nil && codec.Decode(signal.Payload, &commitment) == nil {

@@ -1,6 +1,7 @@
 package hub
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -109,5 +110,26 @@ func TestPollTimeSharesTheReplyAndCountsFromTheArrival(t *testing.T) {
 		v.expect(&reply)
 		testutil.RequireEqual(t, "delay", reply.Delay(), fakeInputAge+10*time.Millisecond)
 		testutil.RequireEqual(t, "interval", reply.Interval(), time.Second)
+	})
+}
+
+// Each cancellation is charged to the payer, so a payee must not be able to multiply them.
+func TestRepeatedRetirementCancelsEachReleaseOnce(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		payer, payee := f.joinSwarm("alice"), f.joinWithDeferral("bob")
+		countCancellations := func() int {
+			payee.send(slices.Repeat([]protocol.Message{new(protocol.RetireHandles)}, 20)...)
+			f.submissions = nil
+			time.Sleep(cancellationDelay)
+			synctest.Wait()
+			return len(f.submissions)
+		}
+		payer.sendRelease(payee)
+		testutil.RequireEqual(t, "cancellations of the first release", countCancellations(), 1)
+		payer.sendRelease(payee)
+		testutil.RequireEqual(t, "cancellations of the second release", countCancellations(), 1)
+		f.Update(func() { f.outbox.commitDeferredOutput(payee.viewer) })
+		payer.sendRelease(payee)
+		testutil.RequireEqual(t, "cancellations after a frame", countCancellations(), 1)
 	})
 }

@@ -66,6 +66,8 @@ type viewer struct {
 
 	// anonymousCost is the input before the login.
 	anonymousCost int32
+	// cancelledOutputSize is the size of the start of deferredOutput whose releases the gateway has cancelled.
+	cancelledOutputSize uint16
 	// pendingCount is the number of requests that brokers and trackers have not answered.
 	pendingCount uint8
 	// unansweredOfferCount counts only the offers of the last received frame.
