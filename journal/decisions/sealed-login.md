@@ -56,6 +56,13 @@ The client therefore gives them up unless it has seen a frame that is not sealed
 
 **The viewer's address behind a proxy.** The gateway read `X-Forwarded-For` only from a request that had arrived whole, and a sealed login can spread it over several TCP segments. It now waits for the rest of an upgrade request.
 
+**The broker's limit on chains.** The budget of unproven joins existed only at each gateway, so copies on a few gateways kept the account from opening any chain ([K395](../bugs/K395-copies-use-the-accounts-chains.md)).
+
+**A copy after a restore** opens the chains of a lost `Join` again, once. Refusing every session name from before the restore would prevent that, but one restore under a clock that is ahead would then refuse all names until that time. The manual states the bound instead.
+
+**A copy that arrives first** can get an accomplice chosen, who ignores the release. No cheap remedy was found. The gateway cannot cancel the chain, because it does not know whether the viewer has opened the reply and paid with it.
+A search without the sender's locality would give every joiner distant first uploaders, and any uploader can ignore a release without a header.
+
 ## The page
 
 Go's `crypto/hpke` did not fit the 13 kB that the download had left, so the page has the sender in WebCrypto. The client's part alone took 10 kB. The search for room found that `x/crypto/curve25519` imports `crypto/ecdh`, whose

@@ -8,6 +8,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/base/ratelimit"
 	"github.com/novellastream/chunkpay/internal/base/sys/prefetch"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -17,6 +18,8 @@ const (
 	// requestsPerWrite derives the limits on chains and on unpaid writes from the
 	// one on requests. By default, each is then 2 a second; a viewer needs 0.4.
 	requestsPerWrite = 250
+	// writesPerUnprovenJoin makes the default limit on those joins 12 a minute, as at one gateway.
+	writesPerUnprovenJoin = 10
 )
 
 // accountLimits holds each account's budget of CPU time and of log space. Each
@@ -24,11 +27,15 @@ const (
 type accountLimits struct {
 	// slots is guarded by mutex. It comes first, so that each slot is one cache line.
 	slots [rateSlotCount]struct{ requests, failures, chains, unpaidWrites ratelimit.Slot }
+	// unprovenSlots is guarded by mutex too, and has the same indexes.
+	unprovenSlots [rateSlotCount]ratelimit.Slot
 
 	seed  maphash.Seed
 	start time.Time
 	// unpaidWrites counts the operations that enter the log without crediting a token or closing a chain.
 	requests, failures, chains, unpaidWrites rateLimit
+	// unprovenJoins replaces chains for a wire.OpenUnproven, whose copies would otherwise keep the account from opening any.
+	unprovenJoins rateLimit
 
 	// mutex is taken once for a whole proposal. Atomic stores instead would
 	// serialize the cache misses.
@@ -39,10 +46,11 @@ func newAccountLimits(settings config.BrokerSettings) *accountLimits {
 	writeRate := float64(settings.AccountRequestRate) / requestsPerWrite
 	return &accountLimits{
 		seed: maphash.MakeSeed(), start: time.Now(),
-		requests:     newRateLimit("requests", float64(settings.AccountRequestRate), 4*time.Second),
-		failures:     newRateLimit("failed verifications", float64(settings.AccountFailureRate), time.Minute),
-		chains:       newRateLimit("chains", writeRate, 2*time.Minute),
-		unpaidWrites: newRateLimit("writes that credit nothing", writeRate, 5*time.Minute),
+		requests:      newRateLimit("requests", float64(settings.AccountRequestRate), 4*time.Second),
+		failures:      newRateLimit("failed verifications", float64(settings.AccountFailureRate), time.Minute),
+		chains:        newRateLimit("chains", writeRate, 2*time.Minute),
+		unpaidWrites:  newRateLimit("writes that credit nothing", writeRate, 5*time.Minute),
+		unprovenJoins: newRateLimit("unproven joins", writeRate/writesPerUnprovenJoin, 2*time.Minute),
 	}
 }
 
@@ -73,8 +81,12 @@ func (l *accountLimits) admitLocked(r *request, clock time.Duration) (refusal *p
 	switch r.definition {
 	case nil:
 	case openDefinition, openAssignedDefinition:
-		if refusal = l.chains.check(&slot.chains, key, clock); refusal == nil {
-			l.chains.ChargeSlot(&slot.chains, key, int(r.count), clock)
+		limit, limitSlot, cost := &l.chains, &slot.chains, int(r.count)
+		if r.messageType == wire.TypeOpenUnproven {
+			limit, limitSlot, cost = &l.unprovenJoins, &l.unprovenSlots[key%rateSlotCount], 1
+		}
+		if refusal = limit.check(limitSlot, key, clock); refusal == nil {
+			limit.ChargeSlot(limitSlot, key, cost, clock)
 		}
 	case redeemDefinition:
 		// A redemption that credits tokens or closes a chain is never refused for the others.

@@ -69,6 +69,11 @@ type requestHandler struct {
 	countUnpaid func(p *proposal, r *request, result *ledger.Result) int
 }
 
+var openAssignedHandler = &requestHandler{
+	name: "open", replyType: wire.TypeAssignedOpened, needsTariff: true,
+	decode: decodeOpenAssigned, propose: proposeOpenAssigned, encodeReply: encodeAssignedOpened, countUnpaid: countNoUnpaidWrites,
+}
+
 var requestHandlers = [256]*requestHandler{
 	protocol.TypeStartSession: {
 		name: "start_session", replyType: protocol.TypeSessionStarted,
@@ -78,10 +83,8 @@ var requestHandlers = [256]*requestHandler{
 		name: "open", replyType: protocol.TypeOpened, needsTariff: true,
 		decode: decodeOpen, propose: proposeOpen, encodeReply: encodeOpened, countUnpaid: countNoUnpaidWrites,
 	},
-	wire.TypeOpenAssigned: {
-		name: "open", replyType: wire.TypeAssignedOpened, needsTariff: true,
-		decode: decodeOpenAssigned, propose: proposeOpenAssigned, encodeReply: encodeAssignedOpened, countUnpaid: countNoUnpaidWrites,
-	},
+	wire.TypeOpenAssigned:     openAssignedHandler,
+	wire.TypeOpenUnproven:     openAssignedHandler,
 	protocol.TypeRedeem:       redeemHandler,
 	protocol.TypePackedRedeem: redeemHandler,
 	protocol.TypeShortRedeem:  redeemHandler,

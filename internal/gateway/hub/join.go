@@ -103,11 +103,16 @@ func (t *joinTable) handleJoinCandidates(v *viewer, j *join, reply protocol.RawM
 		t.failJoin(j, refusal)
 		return
 	}
+	t.hub.Metrics.Candidates.Add(float64(len(j.peers.Candidates)))
+	t.openChains(v, j)
+}
+
+// openChains asks the ledger for the chains of j, whose search has ended.
+func (t *joinTable) openChains(v *viewer, j *join) {
 	if t.hub.hasLoginExpired(v) || !v.peersEnabled {
-		// That has happened during the search, which can take seconds while a title moves.
+		// That has happened since the arrival of j, since a search can take seconds while a title moves.
 		j.peers = protocol.Peers{}
 	}
-	t.hub.Metrics.Candidates.Add(float64(len(j.peers.Candidates)))
 	t.submitJoin(j, joinOpening, assignPayees(j.request.Open.Chains, j.peers.Candidates))
 }
 
@@ -137,11 +142,13 @@ func (t *joinTable) submitJoin(j *join, state joinState, payees []protocol.PeerI
 	j.state = state
 	j.attemptCount++
 	t.lastRequestID = max(t.lastRequestID+1, 1)
-	open := &wire.OpenAssigned{Open: j.request.Open, Assignment: wire.Assignment{Payer: j.peer, Payees: payees}}
-	t.scratch = protocol.AppendMessage(t.scratch[:0], t.lastRequestID, open)
+	open := wire.OpenAssigned{Open: j.request.Open, Assignment: wire.Assignment{Payer: j.peer, Payees: payees}}
 	entry := j.unprovenEntry
 	if entry == nil {
 		entry = t.hub.Accounts.FindAccount(j.account)
+		t.scratch = protocol.AppendMessage(t.scratch[:0], t.lastRequestID, &open)
+	} else {
+		t.scratch = protocol.AppendMessage(t.scratch[:0], t.lastRequestID, &wire.OpenUnproven{OpenAssigned: open})
 	}
 	if refusal := t.hub.submitForEntry(entry, j.account.Shard(t.hub.ShardCount), t.scratch); refusal != nil {
 		t.failJoin(j, refusal)
@@ -163,7 +170,11 @@ func (t *joinTable) handleJoinOpened(reply protocol.RawMessage) {
 	}
 	var assigned wire.AssignedOpened
 	if refusal := reply.Decode(&assigned); refusal != nil {
-		t.failJoin(j, refusal)
+		if j.state == joinOpening && j.unprovenEntry != nil && needsProof(refusal) {
+			t.repeatWhenProven(v, j)
+		} else {
+			t.failJoin(j, refusal)
+		}
 		return
 	}
 	// The viewer may be paying with chains that another copy of the join has delivered, or that another connection
@@ -185,6 +196,22 @@ func (t *joinTable) handleJoinOpened(reply protocol.RawMessage) {
 		Peers: j.peers, Recovered: isRecovered, Payees: assigned.Payees, Opened: assigned.Opened,
 		PairingDelayMillis: uint16(t.takePairingDelay(j).Milliseconds()),
 	})
+}
+
+// needsProof reports whether refusal may concern only a wire.OpenUnproven: copies of the account's headers
+// have used up their budget, or the broker has release 0.5.0.
+func needsProof(refusal *protocol.Error) bool {
+	return refusal.Reason == protocol.CodeRateLimited || refusal.Reason == protocol.CodeMalformed
+}
+
+// repeatWhenProven submits j again as an ordinary join, once v has sent its protocol.Proof.
+func (t *joinTable) repeatWhenProven(v *viewer, j *join) {
+	if v.unproven != nil {
+		v.unproven.refusedJoin = j
+		return
+	}
+	j.unprovenEntry = nil
+	t.openChains(v, j)
 }
 
 // takePairingDelay returns how long the viewer of j waits before it pairs. Only the first join of a new viewer waits.

@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/gateway/gatewaytest"
 	"github.com/novellastream/chunkpay/internal/gateway/trackerclient"
@@ -29,8 +30,8 @@ func (f *hubFixture) addHolder() *fakeViewer {
 // grantJoin returns the ledger's reply to the only submission, which must have payeeCount payees.
 func (f *hubFixture) grantJoin(payeeCount int) *wire.AssignedOpened {
 	f.t.Helper()
-	var open wire.OpenAssigned
-	if len(f.submissions) != 1 || f.submissions[0].message.Decode(&open) != nil || len(open.Payees) != payeeCount {
+	var open wire.OpenAssigned // A wire.OpenUnproven has the same body.
+	if len(f.submissions) != 1 || codec.Decode(f.submissions[0].message.Body(), &open) != nil || len(open.Payees) != payeeCount {
 		f.t.Fatalf("%d submissions with %+v, expected one with %d payees", len(f.submissions), open, payeeCount)
 	}
 	reply := &wire.AssignedOpened{Assignment: open.Assignment}

@@ -32,6 +32,8 @@ type SealedLogin struct {
 	messages []byte
 	// releaseChains is nil, unless a sealed frame has carried chains that this connection has opened.
 	releaseChains func()
+	// refusedJoin is nil, or the join that a broker accepts only after the Proof.
+	refusedJoin *join
 }
 
 // sealedLogins admits sealed logins, and proves their connections.
@@ -133,7 +135,7 @@ func (s *sealedLogins) proveViewer(v *viewer, frame []byte) []byte {
 		return nil
 	}
 	h.Metrics.Messages[protocol.TypeProof].Inc()
-	id := v.account.ID
+	id, refusedJoin := v.account.ID, v.unproven.refusedJoin
 	s.unprovenCount--
 	v.unproven, v.account = nil, nil
 	if refusal := h.logins.attachAccount(v, id); refusal != nil {
@@ -143,6 +145,9 @@ func (s *sealedLogins) proveViewer(v *viewer, frame []byte) []byte {
 	// A freeze is applied only if the table knows its account, which it may not have done meanwhile.
 	h.access.updateWelcome(v, false)
 	v.membership.Changed = true
+	if refusedJoin != nil && !v.closed {
+		h.joins.repeatWhenProven(v, refusedJoin)
+	}
 	return rest
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/gateway/budget"
 	"github.com/novellastream/chunkpay/internal/gateway/gatewaytest"
 	"github.com/novellastream/chunkpay/internal/gateway/telemetry"
+	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 	"github.com/novellastream/chunkpay/protocol/loginseal"
@@ -250,6 +251,37 @@ func TestCopiesUseNoneOfTheAccountsBudgetOrConnections(t *testing.T) {
 		f.submissions = nil
 		f.expectDecline(header, telemetry.SealLimited) // The account has its last connection.
 	})
+}
+
+func TestJoinThatABrokerRefusesAsUnprovenFollowsTheProof(t *testing.T) {
+	for _, code := range []protocol.Code{protocol.CodeRateLimited, protocol.CodeMalformed} {
+		for _, isProofFirst := range []bool{false, true} {
+			runHubTest(t, func(t *testing.T, f *hubFixture) {
+				f.addHolder()
+				header := sealJoiner("alice")
+				alice, copied := f.sendHeader(header), f.sendHeader(header)
+				for _, submission := range f.submissions {
+					testutil.RequireEqual(t, "type before the proof", submission.message.Type(), wire.TypeOpenUnproven)
+				}
+				proof := alice.openReplies(header)
+				alice.expect(new(protocol.Welcome))
+				if isProofFirst {
+					alice.send(proof)
+				}
+				f.answerSubmissions(protocol.NewError(code))
+				copied.disconnect()
+				if !isProofFirst {
+					testutil.RequireEqual(t, "submissions without a proof", len(f.submissions), 0)
+					alice.send(proof)
+				}
+				granted := f.grantJoin(1)
+				testutil.RequireEqual(t, "type after the proof", f.submissions[0].message.Type(), wire.TypeOpenAssigned)
+				f.answerSubmissions(granted)
+				alice.expectJoined(1, 1, false)
+				testutil.RequireEqual(t, "pending requests", int(alice.viewer.pendingCount)+len(f.joins.byRequestID), 0)
+			})
+		}
+	}
 }
 
 func TestHeadersOfManyAccountsCannotFillTheGateway(t *testing.T) {

@@ -40,6 +40,16 @@ func (m *OpenAssigned) Transcode(c *codec.Codec) {
 	m.transcode(c)
 }
 
+// TypeOpenUnproven is the type of OpenUnproven, whose reply is AssignedOpened.
+const TypeOpenUnproven protocol.Type = 90
+
+// OpenUnproven is the OpenAssigned of a sealed login before its protocol.Proof. Anybody may have sent a copy of
+// that login to each gateway, so a broker charges it to a separate budget. One of release 0.5.0 refuses it as malformed.
+type OpenUnproven struct{ OpenAssigned }
+
+// Type implements protocol.Message.
+func (*OpenUnproven) Type() protocol.Type { return TypeOpenUnproven }
+
 // AssignedOpened answers OpenAssigned with the outcome of its first attempt.
 type AssignedOpened struct {
 	Opened protocol.Opened

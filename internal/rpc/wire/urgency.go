@@ -6,6 +6,7 @@ import "github.com/novellastream/chunkpay/protocol"
 func IsUrgent(message protocol.RawMessage) bool {
 	// protocol.Open.Urgent follows the session, the sequence and UseCash.
 	const urgentOffset = 17
-	body, isOpen := message.Body(), message.Type() == protocol.TypeOpen || message.Type() == TypeOpenAssigned
-	return message.Type() == protocol.TypeStartSession || isOpen && len(body) > urgentOffset && body[urgentOffset] != 0
+	body, messageType := message.Body(), message.Type()
+	isOpen := messageType == protocol.TypeOpen || messageType == TypeOpenAssigned || messageType == TypeOpenUnproven
+	return messageType == protocol.TypeStartSession || isOpen && len(body) > urgentOffset && body[urgentOffset] != 0
 }
