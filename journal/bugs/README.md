@@ -313,3 +313,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K319: tokens and headers of real issuers were refused, some without a message](K319-tokens-of-real-issuers.md)
 - [K320: a peer could direct a native viewer's ICE checks at its loopback services](K320-candidate-names-the-own-host.md)
 - [K325: a burst that exceeds the packet budget recovers too slowly](K325-recovery-below-the-budget.md)
+- [K395: copies of a logged header kept an account from opening chains](K395-copies-use-the-accounts-chains.md)
+- [K396: a payee could use up its payer's budget by repeating a retirement](K396-repeated-retirement.md)
