@@ -135,6 +135,13 @@ func (u *Uplink) recordProbe(limit int64, now time.Time) {
 	}
 }
 
+// hasMetQueue reports whether the rate has ever been cut.
+func (u *Uplink) hasMetQueue() bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return !u.controller.queuedSince.IsZero()
+}
+
 // isYielding reports whether the rate has been cut for a queue that has not ended.
 func (u *Uplink) isYielding() bool {
 	u.mutex.Lock()

@@ -13,6 +13,9 @@ const (
 	saturatedKbps = 1
 	// newSinkKbps is the load expected of a sink until the usage average includes it.
 	newSinkKbps = 2000
+	// A link that has never met a queue has at least the slots of unmeasuredSlotRate, in bit/s. It may be far faster
+	// than its rate so far, and a joiner that it declines may have no other uploader.
+	unmeasuredSlotRate = 10_000_000
 )
 
 // uploader owns the sinks, and shares the upload slots and the link among them.
@@ -95,5 +98,8 @@ func (u *uploader) getMaxSinksLocked() int {
 	countSlots := func(rate int64) int { return int(min(minSinkSlots+rate/sinkSlotBitsPerSecond, maxSinkSlots)) }
 	// A lower rate admits fewer downloaders, but only a lower cap drops any.
 	rate, _ := u.link.MeasureRate(u.env.settings.UploadBitsPerSecond)
+	if !u.link.hasMetQueue() {
+		rate = max(rate, min(unmeasuredSlotRate, u.env.settings.UploadBitsPerSecond))
+	}
 	return max(countSlots(rate), min(u.countSlotsLocked(), countSlots(u.env.settings.UploadBitsPerSecond)))
 }
