@@ -52,6 +52,8 @@ type livenessMonitor struct {
 	recoveredAt time.Time
 	// uploaderLostAt is when a proven uploader last fell silent, and searchedAt the last search for its return.
 	uploaderLostAt, searchedAt time.Time
+	// retryAt is the end of the last short exclusion of an uploader that had been reached, or zero.
+	retryAt time.Time
 }
 
 // isOwnFault reports whether cause, which has ended a pair, says nothing of the remote viewer.
@@ -218,11 +220,15 @@ func (p *Peer) recoverPairsLocked(deadPairs []*pair, now time.Time) {
 }
 
 // searchForLostUploaderLocked keeps a Peer without pairs from leaving the search to its periodic frame, while
-// the uploader that it has lost may be about to return.
+// the uploader that it has lost may be about to return, or once a short exclusion has ended.
 func (p *Peer) searchForLostUploaderLocked(now time.Time) {
 	m := &p.liveness
 	if now.Sub(m.uploaderLostAt) < returnTimeout && now.Sub(m.searchedAt) >= returnSearchInterval {
 		m.searchedAt = now
+		p.downloader.planner.ResetSearch()
+	}
+	if !m.retryAt.IsZero() && now.After(m.retryAt) {
+		m.retryAt = time.Time{}
 		p.downloader.planner.ResetSearch()
 	}
 }
@@ -236,6 +242,7 @@ func (p *Peer) recordAddressLocked(account payword.AccountID, address client.Pee
 	for _, s := range p.downloader.sources {
 		if s.account == account && s.state == pairConnecting {
 			s.cancel(errNetworkChanged)
+			p.downloader.planner.Disconnect(s.plan)
 		}
 	}
 }
@@ -249,6 +256,10 @@ func (s *source) recordExclusionLocked(cause error, isOrderly bool, now time.Tim
 		return
 	}
 	p.exclusions.recordPairEnd(s.account, isOrderly && !s.isStalled, s.isProven(), now)
+	// A pair that never connected would most likely fail again.
+	if until := p.exclusions[s.account].until; !s.heardAt.IsZero() && until.Sub(now) <= firstFaultAvoidDuration {
+		p.liveness.retryAt = until
+	}
 	// An uploader that is heard, and yet leaves a request unanswered, has no fault of the network to blame.
 	isBroken := !isOrderly && !s.isStalled && !errors.Is(cause, errUnanswered) || s.isSilentLocked(now)
 	if s.isProven() && isBroken {

@@ -253,6 +253,10 @@ func TestPairRecoversFromAFaultOfEitherNetwork(t *testing.T) {
 			s.interrupt(45*time.Second, true)
 			v.HandleNetworkChange()
 		},
+		"outage of 19 s, which ends during the second offer": func(v *viewer, s *site) {
+			s.interrupt(19*time.Second, true)
+			v.HandleNetworkChange()
+		},
 		"sleep of 45 s": func(v *viewer, s *site) {
 			s.interrupt(45*time.Second, true)
 			v.mutex.Lock()
