@@ -25,8 +25,9 @@ const (
 	minSpareFraction                            = 0.35
 	// The spare rate of a slow link that is in use is mostly an error of its estimate, and cannot repay a range.
 	// So a link needs minSpareRate, in bit/s, unless at least unusedSpareFraction of its rate is spare.
-	minSpareRate, unusedSpareFraction = 9e6, 0.9
-	// The interval between requests doubles while the tracker has no range.
+	// A link below minSeedingRate serves a range too slowly, and its own title soon fills it again.
+	minSpareRate, unusedSpareFraction, minSeedingRate = 9e6, 0.9, 4e6
+	// The interval between requests doubles while the tracker has no range, unless they wait for the periodic frame.
 	minRequestInterval, maxRequestInterval = 30 * time.Second, 5 * time.Minute
 	requestTimeout                         = 20 * time.Second
 	// minRetentionTime is the time that a range has for finding its downloaders. After
@@ -69,7 +70,9 @@ func (s *Seeder) runSeeding(ctx context.Context) {
 			interval = minRequestInterval
 		}
 		requestAt = time.Now().Add(interval + rand.N(interval/2))
-		interval = min(2*interval, maxRequestInterval)
+		if !offer.canWait {
+			interval = min(2*interval, maxRequestInterval)
+		}
 	}
 }
 
@@ -120,7 +123,7 @@ func (s *Seeder) isIdleLocked() bool {
 }
 
 func hasRoomForRange(rate, spareRate, meanSpareRate float64) bool {
-	lastingSpareRate, isUnused := min(meanSpareRate, spareRate), spareRate >= unusedSpareFraction*rate
+	lastingSpareRate, isUnused := min(meanSpareRate, spareRate), spareRate >= unusedSpareFraction*rate && rate >= minSeedingRate
 	return lastingSpareRate >= minSpareFraction*rate && (isUnused || lastingSpareRate >= minSpareRate)
 }
 

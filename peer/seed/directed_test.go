@@ -7,8 +7,9 @@ func TestOnlyAnUnusedOrAFastLinkIsIdle(t *testing.T) {
 		rate, spareRate, meanSpareRate float64
 		isIdle                         bool
 	}{
-		"unused slow link":             {2e6, 2e6, 1e6, true},
-		"slow link that was just busy": {2e6, 2e6, 0.5e6, false},
+		"unused slow link":             {5e6, 5e6, 2.5e6, true},
+		"unused link below 4 Mbit/s":   {2e6, 2e6, 1e6, false},
+		"slow link that was just busy": {5e6, 5e6, 1.25e6, false},
 		"half of a slow link":          {8e6, 4e6, 4e6, false},
 		"half of a fast link":          {40e6, 20e6, 20e6, true},
 		"fast link that has filled":    {40e6, 5e6, 30e6, false},
