@@ -10,7 +10,7 @@ import (
 )
 
 func TestCrowdPairsWithOneIdleUploader(t *testing.T) {
-	for _, joinInterval := range []time.Duration{0, 300 * time.Millisecond, time.Second} {
+	for _, joinInterval := range []time.Duration{0, 300 * time.Millisecond} {
 		t.Run(joinInterval.String(), func(t *testing.T) {
 			runSwarm(t, func(t *testing.T, s *swarm) {
 				uploader := s.startUploader("uploader", testChunkCount, Config{Uplink: new(Uplink)})

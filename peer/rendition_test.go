@@ -300,11 +300,11 @@ func TestReleasingASlotDoesNotExtendItsIdleTime(t *testing.T) {
 		config.Policy.IdleTimeout = time.Hour
 		uploader, downloader := s.startLadderPair(highTrack, config)
 		downloader.stop()
-		time.Sleep(sinkIdleTimeout * 2 / 3)
+		time.Sleep(maxSinkIdleTime * 2 / 3)
 		downloader.sendToUploader(&peerwire.ReleaseSlot{}, &peerwire.Interest{Track: highTrack, Count: 8})
 		time.Sleep(time.Second)
 		testutil.RequireEqual(t, "DownloaderCount in the second slot", uploader.Statistics().DownloaderCount, 1)
-		time.Sleep(sinkIdleTimeout / 2)
-		testutil.RequireEqual(t, "DownloaderCount after sinkIdleTimeout", uploader.Statistics().DownloaderCount, 0)
+		time.Sleep(maxSinkIdleTime / 2)
+		testutil.RequireEqual(t, "DownloaderCount after maxSinkIdleTime", uploader.Statistics().DownloaderCount, 0)
 	})
 }

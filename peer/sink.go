@@ -18,8 +18,9 @@ import (
 const (
 	// paymentTimeout is how long a sent chunk may stay unpaid.
 	paymentTimeout = 5 * time.Second
-	// sinkIdleTimeout is how long a downloader may hold a slot without paying for a chunk.
-	sinkIdleTimeout = 30 * time.Second
+	// A downloader may hold a slot without paying for a chunk for sinkIdleTimeout, and for maxSinkIdleTime while
+	// another slot is free. It then uses capacity as soon as others leave some.
+	sinkIdleTimeout, maxSinkIdleTime = 30 * time.Second, 2 * time.Minute
 	// ticketGracePeriod is how long an active pair on a free track outlasts the downloader's
 	// ticket. It covers a new login, and the outage for which chains are funded.
 	ticketGracePeriod = time.Minute
@@ -49,7 +50,7 @@ type sink struct {
 	// next one has been due. owedSince is meaningful only while tokens are owed.
 	paidAt, owedSince time.Time
 	// unpaidSlotTime is how long the downloader had held its slot without paying when it last released
-	// it. That time counts towards sinkIdleTimeout in its next slot.
+	// it. That time counts as idle time in its next slot.
 	unpaidSlotTime time.Duration
 	// refusedSince is when the payee first refused a reservation since the last token or transfer, or zero.
 	refusedSince time.Time

@@ -22,9 +22,10 @@ const (
 	maxDelay = 4 * time.Second
 	// slowDelay is the delay above which a deep pipeline only adds queueing.
 	slowDelay = 400 * time.Millisecond
-	// scarceIdleFactor multiplies Policy.IdleTimeout where upload is scarce, since the replacement
-	// of a busy uploader would be as busy.
+	// scarceIdleFactor multiplies Policy.IdleTimeout for a Peer with few sources.
 	scarceIdleFactor = 8
+	// upcomingTimeout exceeds the lead with which a tracker names a range.
+	upcomingTimeout = client.ExchangeInterval + 15*time.Second
 	// maxBusyBackoff limits the pause in requests after Busy.
 	maxBusyBackoff = time.Second
 	// responseTimeout is how long past its deadline a request may stay unanswered, and
@@ -278,18 +279,40 @@ func (s *source) maintainLocked(bufferLow bool, now time.Time) {
 	if s.updateMatchLocked(now); s.state != pairActive {
 		return
 	}
+	if s.isRangeUpcomingLocked(now) {
+		s.usefulAt, s.deliveredAt = now, now
+	}
 	if !bufferLow || s.holdsMissingChunkLocked() {
 		s.usefulAt = now
 	}
-	idleTimeout := p.policy.IdleTimeout
-	if bufferLow && s.isProven() && p.downloader.planner.CountSlots(now) <= p.policy.MinSources {
-		idleTimeout *= scarceIdleFactor
-	}
-	if now.Sub(s.deliveredAt) > idleTimeout || now.Sub(s.usefulAt) > p.policy.IdleTimeout/4 {
+	if now.Sub(s.deliveredAt) > s.getIdleTimeoutLocked(now) || now.Sub(s.usefulAt) > p.policy.IdleTimeout/4 {
 		s.stopIdleLocked(now)
 	} else if p.window.cursor.Index-s.interestStart >= interestStep {
 		s.subscribeLocked()
 	}
+}
+
+// getIdleTimeoutLocked returns how long the source may deliver nothing. The replacement of a saturated uploader would
+// be as busy, and would cost two frames and a chain. So a Peer with few sources keeps such a one, and a proven one.
+func (s *source) getIdleTimeoutLocked(now time.Time) time.Duration {
+	p := s.peer
+	isSaturated := !s.statusAt.IsZero() && s.status.SpareKbps < usefulSpareKbps
+	hasFewSources := p.downloader.planner.CountSlots(now) <= p.policy.MinSources
+	if (s.isProven() || isSaturated) && hasFewSources && p.downloader.canOfferLocked(now) {
+		return scarceIdleFactor * p.policy.IdleTimeout
+	}
+	return p.policy.IdleTimeout
+}
+
+// isRangeUpcomingLocked reports whether the tracker has named the uploader for a range that the Peer has yet to reach.
+// The range is the uploader's claim, so the wait has a timeout.
+func (s *source) isRangeUpcomingLocked(now time.Time) bool {
+	if s.statusAt.IsZero() || s.status.ChunksPerMinute > 0 || s.plan.IsRelayed() || now.Sub(s.stateSince) > upcomingTimeout {
+		return false
+	}
+	window := &s.peer.window
+	distance := int64(s.status.Position) - int64(s.status.HeldBehind) - int64(window.cursor.Index)
+	return s.status.Track == s.track && distance > 0 && time.Duration(distance) <= upcomingTimeout/window.chunkDuration
 }
 
 func (s *source) holdsMissingChunkLocked() bool {

@@ -56,6 +56,10 @@ func (u *uploader) maintainSinksLocked(now time.Time) {
 	if maxSinks > 0 {
 		maxSinks += len(u.preemptions)
 	}
+	idleTimeout := maxSinkIdleTime
+	if len(u.sinks) >= maxSinks {
+		idleTimeout = sinkIdleTimeout
+	}
 	for index, s := range u.sinks {
 		s.checkTimeoutLocked(now)
 		s.recordUploadLocked(now)
@@ -66,7 +70,7 @@ func (u *uploader) maintainSinksLocked(now time.Time) {
 		case s.state != pairActive:
 		case s.isOwedTokens() && now.Sub(s.owedSince) > paymentTimeout:
 			s.cancel(fmt.Errorf("%d tokens are unpaid after %v", payword.CountTokens(s.sentBytes)-s.tokenCount, paymentTimeout))
-		case now.Sub(s.paidAt) > sinkIdleTimeout:
+		case now.Sub(s.paidAt) > idleTimeout:
 			s.stopLocked(now)
 		case s.haveChanged:
 			s.sendHaveLocked()

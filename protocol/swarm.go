@@ -221,8 +221,8 @@ type Candidate struct {
 	Position   uint32
 	SpareKbps  uint32
 	Transports uint8
-	// HoldsNext is true if the uploader holds the asker's next chunk, or plays
-	// just ahead of it. Other candidates only fill a reply that would be short.
+	// HoldsNext is true if the uploader holds the asker's next chunk, plays just ahead of it, or holds a range that
+	// the asker will reach within a minute. Other candidates only fill a reply that would be short.
 	HoldsNext bool
 	Standing  Standing
 	// Reachability and Proximity are in the extension of the reply. The NAT is NATOpen only if

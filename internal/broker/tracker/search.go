@@ -17,6 +17,11 @@ const (
 	// minLeadChunks is how far ahead an uploader must play to be expected to
 	// fetch chunks before the requester does.
 	minLeadChunks = 2
+	// A viewer that lacks supply searches once in upcomingTime, and plays through a seeded range in about that time.
+	// So a range that stays in place is named that much earlier, by at most maxUpcomingChunks, unless it is shorter
+	// than minUpcomingLength. journal/decisions/idle-upload.md has the gain.
+	upcomingTime                         = 55 * time.Second
+	maxUpcomingChunks, minUpcomingLength = 256, 64
 	// probesPerCandidate bounds the uploaders that a scan examines.
 	probesPerCandidate = 4
 	// lastTierHolderCount is the number of holders that a search takes from lastTier. It
@@ -224,11 +229,22 @@ func (s *search) examineUploader(uploader *Member) {
 	uploader.account.lastSearch = s.number
 	first, position, end := uploader.estimateRange(s.now)
 	found := match{uploader: uploader, position: position, route: path}
-	if first <= s.nextChunk && (s.nextChunk < end || position >= s.position+minLeadChunks) {
+	switch {
+	case first <= s.nextChunk && (s.nextChunk < end || position >= s.position+minLeadChunks):
 		s.holderCount++
 		found.rank = rankHolder(uploader, s.requester, path, s.now)
-	} else {
+	case uploader.chunksPerMinute == 0 && s.isUpcoming(first, end):
+		// It does not count as a holder, so that it cannot end the scan for those that can serve now.
+		found.rank = rankHolder(uploader, s.requester, path, s.now)
+		found.rank.class = min(found.rank.class, limitedClass)
+	default:
 		found.rank = rank{fillerClass, -float64(max(first-s.nextChunk, s.nextChunk-end))}
 	}
 	s.matches = append(s.matches, found)
+}
+
+// isUpcoming reports whether the requester will reach the range [first, end) before its next search.
+func (s *search) isUpcoming(first, end int64) bool {
+	lead := min(int64(time.Duration(s.requester.chunksPerMinute)*upcomingTime/time.Minute), maxUpcomingChunks)
+	return s.nextChunk < first && first <= s.nextChunk+lead && end-first >= minUpcomingLength
 }

@@ -121,6 +121,9 @@ func (m *Member) buildIndexEntry(now time.Duration) indexEntry {
 	}
 	first, _, _ := m.estimateRange(now)
 	_, _, end := m.estimateRange(now + RefreshInterval)
+	if m.chunksPerMinute == 0 && end-first >= minUpcomingLength {
+		first -= maxUpcomingChunks
+	}
 	entry.chunkRange = chunkRange{first: clampChunk(first), end: clampChunk(end)}
 	return entry
 }
