@@ -28,8 +28,8 @@ type pairPacer struct {
 	// undelivered holds the chunks whose token is due, oldest first.
 	undelivered []sentChunk
 	deliveredAt time.Time
-	// wasLate is set by a chunk that the path has delayed. The sink clears it.
-	wasLate bool
+	// lateCount counts the chunks that the path has delayed. The sink resets it.
+	lateCount int
 }
 
 type sentChunk struct {
@@ -74,7 +74,7 @@ func (p *pairPacer) recordTokens(tokenCount int64, roundTrip time.Duration, link
 		deliveryTime := min(deliveredAt.Sub(chunk.startedAt), deliveredAt.Sub(p.deliveredAt))
 		p.undelivered, p.deliveredAt = slices.Delete(p.undelivered, 0, 1), deliveredAt
 		if deliveredAt.Sub(chunk.endedAt) > roundTrip+backlogMargin && deliveryTime > 0 {
-			p.wasLate = true
+			p.lateCount++
 			// One timeout of the transport, or one short chunk, at most halves the rate.
 			deliveryRate := int64(8 * float64(chunk.size) / deliveryTime.Seconds())
 			p.rate = max(min(deliveryRate, linkRate), p.getRate(linkRate)/2, minPairRate)

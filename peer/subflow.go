@@ -19,11 +19,10 @@ import (
 // the pair keeps its one chain and its one rate. journal/decisions/lossy-paths.md has the measurements.
 
 const (
-	// An uploader proposes a subflow when a chunk has been late since the last proposal, unless other pairs can use
-	// the uplink instead: they send more than maxOtherUsage of its rate, or their requests wait.
-	maxOtherUsage = 0.8
-	// minSubflowTradeCount is the number of paid chunks before a pair's first subflow.
-	minSubflowTradeCount = 2
+	// An uploader proposes a subflow once lateChunksPerSubflow chunks have been late since the last proposal,
+	// unless other pairs can use the uplink instead: they send more than maxOtherUsage of its rate, or their requests wait.
+	lateChunksPerSubflow = 2
+	maxOtherUsage        = 0.8
 	// maxPeerSubflows limits the subflows of a Peer's sources, and those of its sinks. An uplink of 50 Mbit/s
 	// that loses 0.2% of its packets needs about 25 connections.
 	maxPeerSubflows = 32
@@ -52,7 +51,7 @@ type subflowState struct {
 // findSubflowTransportLocked returns the transport of another subflow, or nil if the pair may not have one.
 // usedCount is the number of attempts by all pairs of its role.
 func (r *pair) findSubflowTransportLocked(usedCount int) Transport {
-	if r.probes.datagrams == nil || r.state != pairActive || r.tradedCount < minSubflowTradeCount ||
+	if r.probes.datagrams == nil || r.state != pairActive || !r.isProven() ||
 		r.subflowAttemptCount >= peerwire.MaxSubflows || usedCount >= maxPeerSubflows {
 		return nil
 	}
@@ -102,10 +101,10 @@ func (u *uploader) countSubflowsLocked() (count int) {
 // proposeSubflowLocked tells the downloader if the pair's path, and not the uplink, limits its rate.
 func (s *sink) proposeSubflowLocked(now time.Time) {
 	u := s.peer.uploader
-	if !s.pacer.wasLate || s.findSubflowTransportLocked(u.countSubflowsLocked()) == nil {
+	if s.pacer.lateCount < lateChunksPerSubflow || s.findSubflowTransportLocked(u.countSubflowsLocked()) == nil {
 		return
 	}
-	s.pacer.wasLate = false
+	s.pacer.lateCount = 0
 	rate, usage := u.link.getState(u.env.settings.UploadBitsPerSecond, now)
 	if s.preference == localPreference {
 		// Downloaders in other networks get only what the local ones leave.
