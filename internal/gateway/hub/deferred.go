@@ -31,6 +31,16 @@ func (o *outbox) commitDeferredOutput(v *viewer) {
 	}
 }
 
+// discardDeferredOutput follows the end of the connection of v. It counts the releases that nobody will act on.
+func (o *outbox) discardDeferredOutput(v *viewer) {
+	for message := range splitMessages(v.deferredOutput[v.cancelledOutputSize:]) {
+		if message.Type() == protocol.TypeSignal {
+			o.hub.Metrics.LostReleases.Inc()
+		}
+	}
+	v.deferredOutput, v.cancelledOutputSize = nil, 0
+}
+
 // splitMessages iterates over the messages of output, which the hub has encoded.
 func splitMessages(output []byte) func(yield func(protocol.RawMessage) bool) {
 	return func(yield func(protocol.RawMessage) bool) {

@@ -6,6 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	promtestutil "github.com/prometheus/client_golang/prometheus/testutil"
+
 	"github.com/novellastream/chunkpay/internal/base/testutil"
 	"github.com/novellastream/chunkpay/internal/gateway/gatewaytest"
 	"github.com/novellastream/chunkpay/protocol"
@@ -83,6 +85,18 @@ func TestGatewayCancelsTheReleasesOfAPayeeThatLeaves(t *testing.T) {
 		testutil.RequireEqual(t, "sender", f.submissions[0].account, deriveTestAccount("alice"))
 		testutil.RequireEqual(t, "payee", redeem.Redemptions[0].Terms.Payee.Account, deriveTestAccount("bob"))
 		testutil.RequireEqual(t, "final", redeem.Redemptions[0].Final, true)
+	})
+}
+
+func TestOnlyReleasesThatNobodyActsOnCountAsLost(t *testing.T) {
+	runHubTest(t, func(t *testing.T, f *hubFixture) {
+		payer, payee := f.joinSwarm("alice"), f.joinWithDeferral("bob")
+		payer.sendRelease(payee)
+		payee.send(new(protocol.RetireHandles))
+		payer.sendRelease(payee)
+		payee.send(new(protocol.GetPollTime))
+		payee.disconnect()
+		testutil.RequireEqual(t, "lost releases", promtestutil.ToFloat64(f.Metrics.LostReleases), 1)
 	})
 }
 
