@@ -41,6 +41,8 @@ type run struct {
 	*cluster.Cluster
 	network *mtls.Network
 	drivers []*driver
+	// idleMiB is the memory of the brokers before the first viewer.
+	idleMiB float64
 	// running ends after the last join.
 	running sync.WaitGroup
 }
@@ -60,6 +62,7 @@ func startRun(t testing.TB, size load) *run {
 		r.drivers = append(r.drivers, d)
 	}
 	r.waitForDrivers(t, "all trackers are available", func(d *driver) bool { return len(d.client.Links) == *brokerCountFlag })
+	_, r.idleMiB = r.measureBrokers()
 	firstJoinAt := time.Now().Add(size.warmUp)
 	for _, d := range r.drivers {
 		d.update(func() { d.firstJoinAt = firstJoinAt })
@@ -150,6 +153,7 @@ func runBenchmark(b *testing.B, size load, killAt time.Duration) {
 	endSeconds, residentMiB := r.measureBrokers()
 	b.ReportMetric((endSeconds-startSeconds)/steadyTime.Seconds(), "broker-cores")
 	b.ReportMetric(residentMiB, "broker-MiB")
+	b.ReportMetric(r.idleMiB, "idle-MiB")
 	var killedID uint16
 	var ledShards []uint16
 	if killAt > 0 {

@@ -3,6 +3,7 @@ package tracker
 import (
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
@@ -13,8 +14,8 @@ import (
 // journal/decisions/tracker-workers.md compares that with a second connection.
 
 const (
-	// maxTurnLength is the number of items after which a worker turns to the next gateway, and lets
-	// the ledger's goroutines run. They take well below a millisecond.
+	// maxTurnLength is the number of items after which a worker turns to the next gateway.
+	// They take well below a millisecond.
 	maxTurnLength = 64
 	// backlogDelay is the wait of an item from which its gateway is told to move no viewers here.
 	backlogDelay = 20 * time.Millisecond
@@ -158,29 +159,41 @@ func (g *Session) reportBacklogLocked(isBacklogged bool) {
 
 // workerPool gives turns to the sessions that have input. It is safe for concurrent use.
 type workerPool struct {
+	// threadCount is a recent value of GOMAXPROCS, whose reading takes the scheduler's lock.
+	threadCount atomic.Int32
+
 	mutex       sync.Mutex
 	waiting     []*Session
 	workerCount int
 }
 
-// addSession starts a worker unless the workers have three quarters of the threads. The Go scheduler has
-// no priorities, so a goroutine for each gateway would queue the ledger's goroutines behind hundreds.
+func (p *workerPool) updateThreadCount() { p.threadCount.Store(int32(runtime.GOMAXPROCS(0))) }
+
 func (p *workerPool) addSession(g *Session) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.waiting = append(p.waiting, g)
-	if p.workerCount == 0 || p.workerCount < runtime.GOMAXPROCS(0)*3/4 {
+	p.growLocked()
+}
+
+// growLocked starts a worker if the present ones are behind, up to three quarters of the threads. The Go scheduler
+// has no priorities, so a goroutine for each gateway would queue the ledger's goroutines behind hundreds.
+func (p *workerPool) growLocked() {
+	if len(p.waiting) >= p.workerCount && p.workerCount < p.computeWorkerLimit() {
 		p.workerCount++
 		go p.runWorker()
 	}
 }
+
+func (p *workerPool) computeWorkerLimit() int { return max(int(p.threadCount.Load())*3/4, 1) }
 
 func (p *workerPool) runWorker() {
 	for g := p.takeSession(nil); g != nil; {
 		if !g.runTurn() {
 			g = nil
 		}
-		if g = p.takeSession(g); g != nil {
+		// With several threads, one is left for the ledger, and yielding would only contend for the scheduler's lock.
+		if g = p.takeSession(g); g != nil && p.threadCount.Load() == 1 {
 			runtime.Gosched()
 		}
 	}
@@ -193,11 +206,13 @@ func (p *workerPool) takeSession(unfinished *Session) (next *Session) {
 	if unfinished != nil {
 		p.waiting = append(p.waiting, unfinished)
 	}
-	if len(p.waiting) == 0 {
+	if len(p.waiting) == 0 || p.workerCount > p.computeWorkerLimit() {
 		p.workerCount--
 		return nil
 	}
 	next, p.waiting[0] = p.waiting[0], nil
 	p.waiting = p.waiting[1:]
+	// Under overload no session is added, since all are waiting, but the broker gains threads.
+	p.growLocked()
 	return next
 }

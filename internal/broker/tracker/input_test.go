@@ -45,6 +45,7 @@ func (g *fakeGateway) requireReplyType(expected protocol.Type) {
 
 func TestBusyPartitionDelaysNeitherTheReaderNorSignalsNorOtherPartitions(t *testing.T) {
 	service := newTestService()
+	service.workers.threadCount.Store(8)
 	blocked, other := connectGateway(t, service, 1), connectGateway(t, service, 2)
 	other.send(1, &wire.Member{Announce: newAnnounce(0, 0), Partition: 1}, false)
 	busy := service.partitions.lock(0)
@@ -61,6 +62,26 @@ func TestBusyPartitionDelaysNeitherTheReaderNorSignalsNorOtherPartitions(t *test
 	busy.mutex.Unlock()
 	blocked.waitForWorkers()
 	blocked.requireReplyType(protocol.TypePeers)
+}
+
+func TestPoolGrowsWithTheThreadsWhileAllGatewaysWait(t *testing.T) {
+	service := newTestService()
+	service.workers.threadCount.Store(1)
+	var gateways []*fakeGateway
+	for route := range wire.Route(8) {
+		gateways = append(gateways, connectGateway(t, service, route))
+	}
+	first, second := service.partitions.lock(0), service.partitions.lock(1)
+	for index, partition := range []uint8{0, 1, 2, 2, 2, 2, 2, 2} {
+		member := &wire.Member{Announce: newAnnounce(0, 0), Partition: partition}
+		testutil.RequireNoError(t, gateways[index].QueueItems(encodeItem(1, member), false))
+	}
+	service.workers.threadCount.Store(8)
+	first.mutex.Unlock()
+	// The first worker now waits for the second partition, so only a further one can finish this gateway.
+	gateways[len(gateways)-1].waitForWorkers()
+	second.mutex.Unlock()
+	gateways[1].waitForWorkers()
 }
 
 // delayWorkers runs action while no worker takes the items of g, and then lets one handle them.

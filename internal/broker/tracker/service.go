@@ -55,6 +55,7 @@ func NewService(offerLimit ratelimit.Limit, window time.Duration) *Service {
 		MaxPartitionSize: DefaultMaxPartitionSize, planner: planner{swarms: make(map[wire.SwarmKey]*plannedSwarm)},
 		relay: newRelay(offerLimit), flusher: newFlusher(window), sessions: make(map[*Session]struct{}),
 	}
+	s.workers.updateThreadCount()
 	// The time of partition 0 begins with the service.
 	s.partitions.lock(0).mutex.Unlock()
 	return s
@@ -64,6 +65,7 @@ func NewService(offerLimit ratelimit.Limit, window time.Duration) *Service {
 func (s *Service) Run(ctx context.Context) {
 	for sleep.For(ctx, pacing.FindAlignedDelay(time.Now(), sweepPeriod)) == nil {
 		phase := int(s.sweepCount.Add(1) % int64(sweepsPerCycle))
+		s.workers.updateThreadCount()
 		s.partitions.expireAccounts()
 		s.planner.reviewPlans(s.listFullSwarms(), s.MaxPartitionSize, s.relay)
 		if phase == 0 {
