@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/rpc/mtls"
 	"github.com/novellastream/chunkpay/internal/rpc/wire"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -66,6 +67,10 @@ func (c *Service) ServeCall(ctx context.Context, stream net.Conn, isBroker bool)
 	err := fmt.Errorf("broker %d has no method %s", c.BrokerID, request.ServiceMethod)
 	if handle, exists := controlHandlers[request.ServiceMethod]; exists {
 		result, err = handle(ctx, c, argument)
+	}
+	if file, isFile := result.(fileAnswer); isFile && file.isBinary {
+		_ = mtls.WriteBinaryAnswer(stream, file.content) // fails only if the caller has gone
+		return
 	}
 	response := rpc.Response{Seq: request.Seq}
 	if err != nil {

@@ -9,9 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/novellastream/chunkpay/internal/base/durable"
 	"github.com/novellastream/chunkpay/internal/base/sleep"
-	"github.com/novellastream/chunkpay/internal/base/sys/filelimit"
 	"github.com/novellastream/chunkpay/internal/broker/settings"
 	"github.com/novellastream/chunkpay/internal/broker/shardstate"
 	"github.com/novellastream/chunkpay/internal/config"
@@ -94,73 +92,27 @@ func (r *fileRepairer) fetchMissingFiles(ctx context.Context, s *shardstate.Shar
 	// Until the settings are read, the address of a member may be unknown.
 	for _, member := range r.node.Status().Members {
 		if id := uint16(member.ID); id != r.brokerID && fetcher.findSource(id) < 0 {
-			fetcher.unreachableIDs = append(fetcher.unreachableIDs, id)
+			fetcher.markUnreachable(id)
 		}
 	}
 	if index := fetcher.findSource(fetcher.leader); index > 0 {
 		fetcher.sources[0], fetcher.sources[index] = fetcher.sources[index], fetcher.sources[0]
 	}
 	defer s.UpdateMissingFiles(fetcher.results)
-	return errors.Join(
-		s.References.Repair(ctx, func(ctx context.Context, index int, checksum uint64) ([]byte, error) {
+	request := fileRequest{AcceptsBinary: true}
+	var spillErr error
+	var spillRepair sync.WaitGroup
+	spillRepair.Go(func() {
+		spillErr = s.References.Repair(ctx, func(ctx context.Context, index int, checksum uint64) ([]byte, error) {
 			name := references.FormatName(index, checksum)
-			return fetchFile(ctx, fetcher, name, readSpillMethod, spillName{s.ID, name})
-		}),
-		s.History.Repair(ctx, func(ctx context.Context, segment history.Segment) ([]byte, error) {
-			return fetchFile(ctx, fetcher, segment.FormatName(), readHistorySegmentMethod, shardSegment{s.ID, segment})
-		}))
-}
-
-// fileFetcher is the state of one round of fetches for one shard.
-type fileFetcher struct {
-	members *memberDirectory
-	// leader is the ID of the broker that serves the shard, or 0.
-	leader  uint16
-	sources []config.Node
-	// unreachableIDs are not asked again in this round, so that each costs one timeout.
-	unreachableIDs []uint16
-	// results has the name of each file that was not found.
-	results map[string]shardstate.FetchResult
-}
-
-func (f *fileFetcher) findSource(id uint16) int {
-	return slices.IndexFunc(f.sources, func(node config.Node) bool { return node.ID == id })
-}
-
-// fetchFile returns the first copy of the file with name that method finds on another broker.
-func fetchFile[Argument any](ctx context.Context, f *fileFetcher, name string, method controlMethod[Argument, []byte], argument Argument) ([]byte, error) {
-	for _, node := range f.sources {
-		if slices.Contains(f.unreachableIDs, node.ID) {
-			continue
-		}
-		if data, err := method.callNode(ctx, f.members, node, argument); err != nil || data == nil {
-			f.unreachableIDs = append(f.unreachableIDs, node.ID)
-		} else if len(data) > 0 {
-			return data, nil
-		}
-	}
-	switch {
-	case len(f.unreachableIDs) == 0:
-		f.results[name] = shardstate.FetchLost
-		return nil, fmt.Errorf("no broker has a copy (%d were asked)", len(f.sources))
-	case f.leader == 0 || slices.Contains(f.unreachableIDs, f.leader):
-		f.results[name] = shardstate.FetchPending
-	default:
-		f.results[name] = shardstate.FetchUnreachable
-	}
-	return nil, fmt.Errorf("brokers %v do not answer, and no other has a copy", f.unreachableIDs)
-}
-
-// encodeFileAnswer returns the intact file, an empty slice if this broker has no
-// intact copy, or nil if err leaves that unknown.
-func encodeFileAnswer(file []byte, err error) []byte {
-	switch {
-	case filelimit.IsExhausted(err) || errors.Is(err, durable.ErrUnwritten):
-		return nil
-	case err != nil || file == nil:
-		return []byte{}
-	}
-	return file
+			return fetchFile(ctx, fetcher, name, readSpillMethod, spillName{s.ID, name, request})
+		})
+	})
+	historyErr := s.History.Repair(ctx, func(ctx context.Context, segment history.Segment) ([]byte, error) {
+		return fetchFile(ctx, fetcher, segment.FormatName(), readHistorySegmentMethod, shardSegment{s.ID, segment, request})
+	})
+	spillRepair.Wait()
+	return errors.Join(spillErr, historyErr)
 }
 
 // deleteUnhostedFiles deletes the files of a shard that has moved away, once a full

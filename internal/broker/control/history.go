@@ -15,11 +15,12 @@ import (
 type shardSegment struct {
 	Shard   uint16
 	Segment history.Segment
+	fileRequest
 }
 
-// readHistorySegmentMethod answers as encodeFileAnswer does, whether or not the broker still hosts the shard.
-var readHistorySegmentMethod = defineControlMethod("ReadHistorySegment", func(_ context.Context, c *Service, request shardSegment) []byte {
-	return encodeFileAnswer(c.Shards[request.Shard].History.ReadFile(request.Segment))
+// readHistorySegmentMethod answers whether or not the broker still hosts the shard.
+var readHistorySegmentMethod = defineControlMethod("ReadHistorySegment", func(_ context.Context, c *Service, request shardSegment) fileAnswer {
+	return request.buildAnswer(c.Shards[request.Shard].History.ReadFile(request.Segment))
 })
 
 // historyReader serves the history of accounts and of usage, and its files.

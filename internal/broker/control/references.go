@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/novellastream/chunkpay/internal/base/sleep"
@@ -75,13 +76,24 @@ func (r *referenceIndex) maintainIndex(ctx context.Context) {
 	}
 }
 
+func (r *referenceIndex) newBacklogGauge() prometheus.Collector {
+	options := prometheus.GaugeOpts{Name: "unindexed_reference_files", Help: "Files of references that this broker's index lacks."}
+	return prometheus.NewGaugeFunc(options, func() (count float64) {
+		for _, s := range r.shards {
+			count += float64(s.References.CountUnindexed())
+		}
+		return count
+	})
+}
+
 type spillName struct {
 	Shard uint16
 	Name  string
+	fileRequest
 }
 
-var readSpillMethod = defineControlMethod("ReadSpill", func(_ context.Context, c *Service, request spillName) []byte {
-	return encodeFileAnswer(c.Shards[request.Shard].References.ReadNamedFile(request.Name))
+var readSpillMethod = defineControlMethod("ReadSpill", func(_ context.Context, c *Service, request spillName) fileAnswer {
+	return request.buildAnswer(c.Shards[request.Shard].References.ReadNamedFile(request.Name))
 })
 
 type lookupQuery struct {

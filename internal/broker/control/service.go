@@ -154,5 +154,5 @@ func (c *Service) ServeHeartbeats(ctx context.Context, stream net.Conn, gatewayI
 
 // Collectors returns the metrics of the clock, the files and the audit. Their names have no prefix.
 func (c *Service) Collectors() []prometheus.Collector {
-	return []prometheus.Collector{c.poller.clockOffset, c.local.newHistoryGauge(), c.auditor.lastTimes}
+	return []prometheus.Collector{c.poller.clockOffset, c.local.newHistoryGauge(), c.references.newBacklogGauge(), c.auditor.lastTimes}
 }

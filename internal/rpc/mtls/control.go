@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/rpc/jsonrpc"
 	"time"
 
@@ -20,6 +21,13 @@ var ErrNotSent = errors.New("call not sent")
 // CallBroker calls a method of wire.ControlProtocol, and decodes its answer into result. The
 // protocol is JSON-RPC 1.0, with one call on each connection. ctx must have a deadline.
 func (n *Network) CallBroker(ctx context.Context, broker config.Node, method string, argument, result any) error {
+	return n.useControlStream(ctx, broker, func(stream net.Conn) error {
+		return jsonrpc.NewClient(stream).Call(wire.ControlPrefix+method, argument, result)
+	})
+}
+
+// useControlStream passes a new connection to use, and closes it when use returns or ctx ends.
+func (n *Network) useControlStream(ctx context.Context, broker config.Node, use func(stream net.Conn) error) error {
 	dialContext, cancelDial := context.WithTimeout(ctx, ControlDialTimeout)
 	defer cancelDial()
 	stream, err := n.DialBroker(dialContext, broker, wire.ControlProtocol)
@@ -29,5 +37,5 @@ func (n *Network) CallBroker(ctx context.Context, broker config.Node, method str
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { stream.NetConn().Close() })
-	return jsonrpc.NewClient(stream).Call(wire.ControlPrefix+method, argument, result)
+	return use(stream)
 }

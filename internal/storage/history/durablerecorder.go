@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/novellastream/chunkpay/internal/base/durable"
+	"github.com/novellastream/chunkpay/internal/base/parallel"
 	"github.com/novellastream/chunkpay/internal/base/sys/filelimit"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/payword"
@@ -108,18 +109,16 @@ func (r *DurableRecorder) ListMissing() (missing []Segment, err error) {
 	return missing, err
 }
 
-// Repair fetches the files that ListMissing returns.
+// concurrentFetchCount lets the transfers of a repair overlap with its writes.
+const concurrentFetchCount = 3
+
+// Repair fetches the files that ListMissing returns, with concurrent calls of fetch.
 func (r *DurableRecorder) Repair(ctx context.Context, fetch FetchFile) error {
-	missing, firstErr := r.ListMissing()
-	if firstErr != nil {
-		return firstErr // the files that wait for the disk are not lost, even if no other replica has them
+	missing, err := r.ListMissing()
+	if err != nil {
+		return err // the files that wait for the disk are not lost, even if no other replica has them
 	}
-	for _, segment := range missing {
-		if err := r.repairFile(ctx, segment, fetch); firstErr == nil {
-			firstErr = err
-		}
-	}
-	return firstErr
+	return parallel.ForEach(missing, concurrentFetchCount, func(segment Segment) error { return r.repairFile(ctx, segment, fetch) })
 }
 
 func (r *DurableRecorder) repairFile(ctx context.Context, segment Segment, fetch FetchFile) error {
@@ -172,7 +171,7 @@ func (r *DurableRecorder) ReadFile(segment Segment) ([]byte, error) {
 		return nil, fmt.Errorf("%s: %w: %w", segment.FormatName(), durable.ErrUnwritten, flushErr)
 	}
 	if err == nil {
-		_, err = decodeSegment(segment, data)
+		err = verifyFile(segment, data)
 	}
 	r.setDamaged(segment, err != nil && !errors.Is(err, os.ErrNotExist))
 	return data, r.Store.describeFailure(segment, err)

@@ -185,3 +185,18 @@ func (f *fileReader) findRecord(account payword.AccountID) (*Record, error) {
 	}
 	return nil, err
 }
+
+// hasErasedNotes reports whether the file has a note that erasures remove. It decodes each bucket at most once.
+func (f *fileReader) hasErasedNotes(erasures []Erasure) (bool, error) {
+	erasuresByBucket := map[uint64][]Erasure{}
+	for _, erasure := range erasures {
+		bucket := f.findBucket(erasure.Account)
+		erasuresByBucket[bucket] = append(erasuresByBucket[bucket], erasure)
+	}
+	for bucket, selected := range erasuresByBucket {
+		if records, err := f.appendBucket(nil, bucket); err != nil || EraseNotes(records, selected) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}

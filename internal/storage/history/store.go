@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -55,14 +56,19 @@ func (s Store) HasIntactFile(name string) bool {
 
 // Write replaces the file of segment, durably, without the notes that erasures remove.
 func (s Store) Write(segment Segment, records []Record, erasures []Erasure) error {
+	EraseNotes(records, erasures)
+	return s.writeErasedFile(segment, EncodeFile(segment, records), erasures)
+}
+
+// writeErasedFile replaces the file of segment with data, which has no note that erasures remove.
+func (s Store) writeErasedFile(segment Segment, data []byte, erasures []Erasure) error {
 	// During a replay, erasures lacks the later ones that the other files already reflect.
 	if _, isListed := s.findPendingErasures(erasures); !isListed {
 		if err := s.replaceFile(filepath.Join(s.Directory, LastErasureName), nil); err != nil {
 			return err
 		}
 	}
-	EraseNotes(records, erasures)
-	return s.replaceFile(s.GetPath(segment), EncodeFile(segment, records))
+	return s.replaceFile(s.GetPath(segment), data)
 }
 
 func (s Store) replaceFile(path string, data []byte) error {
@@ -75,8 +81,17 @@ func (s Store) replaceFile(path string, data []byte) error {
 	})
 }
 
-// Install is Write with the content of a file from another store.
+// Install is Write with the content of a file from another store. A rebuild installs
+// months of history, so only a file that still has an erased note is decoded.
 func (s Store) Install(segment Segment, data []byte, erasures []Erasure) error {
+	file, err := newFileReader(bytes.NewReader(data), int64(len(data)))
+	hasNotes := false
+	if err = cmp.Or(err, verifyFile(segment, data)); err == nil {
+		hasNotes, err = file.hasErasedNotes(erasures)
+	}
+	if err == nil && !hasNotes {
+		return s.writeErasedFile(segment, data, erasures)
+	}
 	records, err := decodeSegment(segment, data)
 	if err != nil {
 		return fmt.Errorf("received copy of %s: %w", segment.FormatName(), err)
@@ -246,15 +261,9 @@ func (s Store) ApplyErasures(segments []Segment, erasures []Erasure) error {
 
 func (s Store) eraseInFile(segment Segment, erasures []Erasure) error {
 	hasNotes := false
-	err := s.openFile(segment, func(file *fileReader) error {
-		for index := 0; index < len(erasures) && !hasNotes; index++ {
-			record, err := file.findRecord(erasures[index].Account)
-			if err != nil {
-				return err
-			}
-			hasNotes = record != nil && EraseNotes([]Record{*record}, erasures[index:index+1])
-		}
-		return nil
+	err := s.openFile(segment, func(file *fileReader) (err error) {
+		hasNotes, err = file.hasErasedNotes(erasures)
+		return err
 	})
 	if errors.Is(err, fs.ErrNotExist) || err == nil && !hasNotes {
 		return nil

@@ -3,26 +3,20 @@ package references
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"iter"
 	"log/slog"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/novellastream/chunkpay/internal/base/sys/filelimit"
-	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 )
 
@@ -92,6 +86,7 @@ func (x *Index) open() (err error) {
 	// Most of a row is a random digest.
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	options.Levels[0].FilterPolicy = filterPolicy
+	x.removeUningestedTables()
 	x.database, err = pebble.Open(x.directory, options)
 	x.isDamaged.Store(err != nil && !filelimit.IsExhausted(err))
 	return err
@@ -182,56 +177,8 @@ func (x *Index) readRows(shard uint16, spillCount int, lookups []*op.SpillLookup
 	return current, err
 }
 
-type row struct {
-	key   op.ReferenceKey
-	value []byte
-}
-
-// listLatestFirst yields the rows of files, in which a lost spill is nil, from the last file to the first.
-func listLatestFirst(files [][]byte) iter.Seq2[op.ReferenceKey, []byte] {
-	return func(yield func(op.ReferenceKey, []byte) bool) {
-		for _, file := range slices.Backward(files) {
-			if file == nil {
-				continue
-			}
-			for key, value := range ledger.ListSpilledRows(file) {
-				if !yield(key, value) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// sortRows returns the latest row of each key in files.
-func sortRows(files [][]byte) []row {
-	// A counting sort by the table and the first 12 bits leaves little to the comparison sort.
-	const partitionBits = 12
-	findPartition := func(key op.ReferenceKey) int {
-		return int(key.Table)<<partitionBits | int(binary.BigEndian.Uint16(key.Reference[:])>>(16-partitionBits))
-	}
-	sizes, rowCount := make([]int, int(op.TableClaims+1)<<partitionBits), 0
-	for key := range listLatestFirst(files) {
-		sizes[findPartition(key)]++
-		rowCount++
-	}
-	rows, partitions, start := make([]row, rowCount), make([][]row, len(sizes)), 0
-	for index, size := range sizes {
-		partitions[index], start = rows[start:start], start+size
-	}
-	for key, value := range listLatestFirst(files) {
-		partition := &partitions[findPartition(key)]
-		*partition = append(*partition, row{key, value})
-	}
-	for _, partition := range partitions {
-		slices.SortStableFunc(partition, func(a, b row) int { return compareKeys(a.key, b.key) })
-	}
-	return slices.CompactFunc(rows, func(a, b row) bool { return a.key == b.key })
-}
-
 // addSpills atomically adds files, which lead from previous to next, if the shard's progress is still previous.
 func (x *Index) addSpills(shard uint16, previous, next progress, files [][]byte) error {
-	rows := sortRows(files)
 	return x.useDatabase(func(database *pebble.DB) error {
 		// The database may have been deleted since the caller read previous.
 		value, closer, err := database.Get(buildShardKey(shard))
@@ -241,28 +188,8 @@ func (x *Index) addSpills(shard uint16, previous, next progress, files [][]byte)
 		if previous.spillCount > 0 && !bytes.Equal(value, previous.encode()) {
 			return errors.Join(err, fmt.Errorf("the index of shard %d no longer ends at spill %d", shard, previous.spillCount))
 		}
-		return x.ingestRows(database, shard, next, rows)
+		return x.ingestRows(database, shard, next, files)
 	})
-}
-
-// ingestRows adds the sorted rows as one table, which bypasses the memory table.
-func (x *Index) ingestRows(database *pebble.DB, shard uint16, next progress, rows []row) error {
-	path := filepath.Join(x.directory, fmt.Sprintf("shard-%04d.ingest", shard))
-	file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), sstable.WriterOptions{TableFormat: database.TableFormat(), Compression: sstable.NoCompression, FilterPolicy: filterPolicy})
-	key := buildShardKey(shard)
-	err = writer.Set(key, next.encode())
-	for index := 0; index < len(rows) && err == nil; index++ {
-		key = appendRowKey(key[:0], shard, rows[index].key)
-		err = writer.Set(key, rows[index].value)
-	}
-	if err := errors.Join(err, writer.Close()); err != nil {
-		return err
-	}
-	return database.Ingest(context.Background(), []string{path})
 }
 
 func (p progress) encode() []byte {

@@ -9,10 +9,12 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/novellastream/chunkpay/internal/base/durable"
+	"github.com/novellastream/chunkpay/internal/base/parallel"
 	"github.com/novellastream/chunkpay/internal/base/sys/filelimit"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
@@ -25,6 +27,9 @@ const maxLookupBacklog = 16
 // concurrentWriteCount is the number of tables that spill together.
 const concurrentWriteCount = 3
 
+// concurrentFetchCount lets the round trips and the syncs of a repair overlap.
+const concurrentFetchCount = 4
+
 // SpillSet maintains the spills of one shard on a broker. Its methods are safe for concurrent use.
 type SpillSet struct {
 	Store Store
@@ -34,8 +39,11 @@ type SpillSet struct {
 	ledger *ledger.Shard
 	// indexMutex orders the additions to Index, and is taken before storeMutex.
 	indexMutex sync.Mutex
-	// storeMutex orders the writes to Store, and guards the next three fields.
-	storeMutex sync.Mutex
+	// indexedCount is the number of spills that Index had after the last UpdateIndex.
+	indexedCount atomic.Uint32
+	// storeMutex orders the writes to Store, and guards the next three fields. The writes
+	// of one Repair go to different files, and hold it only for reading.
+	storeMutex sync.RWMutex
 	// stored is the last spill up to which all files are known to exist.
 	stored      progress
 	verifyCount int
@@ -64,6 +72,9 @@ func (s *SpillSet) AddFile(index int, file []byte) {
 
 // Flush makes the queued files durable. A snapshot must not be stored before that.
 func (s *SpillSet) Flush() error {
+	if s.isQueueEmpty() {
+		return nil
+	}
 	s.storeMutex.Lock()
 	defer s.storeMutex.Unlock()
 	s.queueMutex.Lock()
@@ -77,6 +88,12 @@ func (s *SpillSet) Flush() error {
 		writes.Go(func() error { return s.writeQueuedFile(spills, index, file) })
 	}
 	return writes.Wait()
+}
+
+func (s *SpillSet) isQueueEmpty() bool {
+	s.queueMutex.Lock()
+	defer s.queueMutex.Unlock()
+	return len(s.queue) == 0
 }
 
 func (s *SpillSet) writeQueuedFile(spills []ledger.Spill, index int, file []byte) error {
@@ -116,39 +133,55 @@ func (s *SpillSet) ListMissing() (spills []ledger.Spill, missing []int, err erro
 	return spills, missing, err
 }
 
-// Repair fetches the missing files.
+// Repair fetches the missing files, with concurrent calls of fetch. Calls of Repair must not be concurrent.
 func (s *SpillSet) Repair(ctx context.Context, fetch FetchFile) error {
-	spills, missing, firstErr := s.ListMissing()
-	if firstErr != nil {
-		return firstErr // the files that wait for the disk are not lost, even if no other broker has them
+	spills, missing, err := s.ListMissing()
+	if err != nil {
+		return err // the files that wait for the disk are not lost, even if no other broker has them
 	}
-	for _, index := range missing {
+	return parallel.ForEach(missing, concurrentFetchCount, func(index int) error { return s.repairFile(ctx, spills, index, fetch) })
+}
+
+func (s *SpillSet) repairFile(ctx context.Context, spills []ledger.Spill, index int, fetch FetchFile) error {
+	if s.isUnreadable(spills[index]) {
 		if _, err := s.readFile(spills, index); err == nil {
-			continue // The failure has passed.
-		}
-		file, err := fetch(ctx, index, spills[index].Checksum)
-		if err == nil {
-			err = s.replaceFile(spills, index, file)
-		}
-		if err != nil && firstErr == nil {
-			firstErr = fmt.Errorf("fetch %s: %w", s.Store.getPath(spills, index), err)
+			return nil // The failure has passed.
 		}
 	}
-	return firstErr
+	file, err := fetch(ctx, index, spills[index].Checksum)
+	if err == nil {
+		err = s.replaceFile(spills, index, file)
+	}
+	if err != nil {
+		return fmt.Errorf("fetch %s: %w", s.Store.getPath(spills, index), err)
+	}
+	return nil
+}
+
+func (s *SpillSet) isUnreadable(spill ledger.Spill) bool {
+	s.storeMutex.RLock()
+	defer s.storeMutex.RUnlock()
+	return s.unreadable[spill.Checksum]
 }
 
 func (s *SpillSet) replaceFile(spills []ledger.Spill, index int, file []byte) error {
-	s.storeMutex.Lock()
-	defer s.storeMutex.Unlock()
-	if checksum := spills[index].Checksum; s.unreadable[checksum] && ledger.VerifySpill(spills, index, file) == nil {
-		delete(s.unreadable, checksum)
+	if s.isUnreadable(spills[index]) && ledger.VerifySpill(spills, index, file) == nil {
+		s.storeMutex.Lock()
+		delete(s.unreadable, spills[index].Checksum)
 		_ = os.Remove(s.Store.getPath(spills, index)) // Write reports a path that cannot be replaced.
+		s.storeMutex.Unlock()
 	}
+	s.storeMutex.RLock()
+	defer s.storeMutex.RUnlock()
 	return s.Store.Write(spills, index, file)
 }
 
 // readFile sets a damaged file aside, so that Repair replaces it.
 func (s *SpillSet) readFile(spills []ledger.Spill, index int) ([]byte, error) {
+	// A file is replaced atomically, so only a failure or its end needs the lock.
+	if file, err := s.Store.Read(spills, index); err == nil && !s.isUnreadable(spills[index]) {
+		return file, nil
+	}
 	s.storeMutex.Lock()
 	defer s.storeMutex.Unlock()
 	file, err := s.Store.Read(spills, index)
@@ -205,6 +238,7 @@ func (s *SpillSet) UpdateIndex(limit int) (backlog int, err error) {
 	s.indexMutex.Lock()
 	defer s.indexMutex.Unlock()
 	current, err := s.Index.readRows(s.shard, len(spills), nil)
+	defer func() { s.indexedCount.Store(current.spillCount) }()
 	if err != nil || int(current.spillCount) > len(spills) {
 		// After a restart, the replica applies those entries again. For an override, see DiscardLostSpills.
 		return 0, err
@@ -224,8 +258,14 @@ func (s *SpillSet) UpdateIndex(limit int) (backlog int, err error) {
 		if addErr := s.Index.addSpills(s.shard, current, next, files); addErr != nil {
 			return len(spills) - int(current.spillCount), addErr
 		}
+		current = next
 	}
-	return len(spills) - int(next.spillCount), err
+	return len(spills) - int(current.spillCount), err
+}
+
+// CountUnindexed returns the number of spills that the index lacks, without waiting for an update.
+func (s *SpillSet) CountUnindexed() int {
+	return max(0, len(s.ledger.ListSpills())-int(s.indexedCount.Load()))
 }
 
 // DiscardLostSpills rebuilds the index if it has more spills than the shard, whose
