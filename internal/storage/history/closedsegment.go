@@ -1,6 +1,7 @@
 package history
 
 import (
+	"github.com/novellastream/chunkpay/internal/base/paged"
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
@@ -10,8 +11,10 @@ import (
 type ClosedSegment struct {
 	Segment
 	// Erasures lists those up to the end of the segment.
-	Erasures   []Erasure
+	Erasures []Erasure
+	// accounts and chains have an element for each active account.
 	accounts   []closedAccount
+	chains     paged.Array[ChainTotals]
 	items      itemLog
 	deliveries []op.Delivery
 	playback   []op.Playback
@@ -20,11 +23,11 @@ type ClosedSegment struct {
 type closedAccount struct {
 	id           payword.AccountID
 	closingTotal int64
-	chains       ChainTotals
 }
 
 // captureSegmentLocked reads the closing totals at once. Keeping the snapshot for
-// BuildRecords instead would make Apply copy most of the shard.
+// BuildRecords instead would make Apply copy most of the shard. The result takes over the totals
+// and the items, so the caller must start a new segment.
 func (r *Recorder) captureSegmentLocked() *ClosedSegment {
 	snapshot := r.Ledger.Snapshot()
 	defer snapshot.Release()
@@ -32,10 +35,10 @@ func (r *Recorder) captureSegmentLocked() *ClosedSegment {
 	accounts := make([]closedAccount, r.totals.indexes.Len())
 	for row := range r.totals.indexes.Len() {
 		id, balance := snapshot.ReadBalanceAt(*r.totals.indexes.At(row))
-		accounts[row] = closedAccount{id, SumBalance(balance), *r.totals.chains.At(row)}
+		accounts[row] = closedAccount{id, SumBalance(balance)}
 	}
 	return &ClosedSegment{
-		Segment: r.catalog.Open, Erasures: r.catalog.Erasures, accounts: accounts, items: r.items,
+		Segment: r.catalog.Open, Erasures: r.catalog.Erasures, accounts: accounts, chains: r.totals.chains, items: r.items,
 		deliveries: r.deliveries.Rows, playback: r.playback.Rows,
 	}
 }
@@ -55,7 +58,7 @@ func (s *ClosedSegment) BuildRecords() []Record {
 	records := make([]Record, len(s.accounts), len(s.accounts)+2)
 	rows := make(map[payword.AccountID]int, len(records))
 	for row, account := range s.accounts {
-		records[row], rows[account.id] = Record{Account: account.id, ClosingTotal: account.closingTotal, Chains: account.chains}, row
+		records[row], rows[account.id] = Record{Account: account.id, ClosingTotal: account.closingTotal, Chains: *s.chains.At(uint32(row))}, row
 	}
 	for account, item := range s.items.listItems(selectAll) {
 		record := &records[rows[account]]

@@ -16,12 +16,17 @@ type itemLog struct {
 	// data has an account and the length and encoding of an Item, count times.
 	data  []byte
 	count uint32
+	// initialCapacity is allocated for the first item, so that the log is not copied again and again as it grows.
+	initialCapacity int
 }
 
 func (l *itemLog) add(account payword.AccountID, item *Item) {
 	var buffer [256]byte
 	encoder := codec.NewEncoder(buffer[:0])
 	item.transcode(&encoder)
+	if l.data == nil {
+		l.data = make([]byte, 0, l.initialCapacity)
+	}
 	if cap(l.data)-len(l.data) < len(buffer) {
 		// append grows a large slice by a quarter, which would copy each item five times.
 		l.data = slices.Grow(l.data, len(l.data))

@@ -230,7 +230,7 @@ func (r *Recorder) closeSegmentLocked() {
 	r.catalog.Closed = retainLastDays(append(slices.Clip(r.catalog.Closed), segment))
 	r.catalog.Open = newEmptySegment(segment.End, segment.EndMillis)
 	r.totals.removeRows()
-	r.segmentContent = segmentContent{totals: r.totals}
+	r.segmentContent = segmentContent{totals: r.totals, items: itemLog{initialCapacity: len(r.items.data) * 9 / 8}}
 }
 
 func newEmptySegment(position ledger.Position, timeMillis int64) Segment {

@@ -13,8 +13,8 @@ import (
 // buildRandomFile returns a spill of table with rowCount random rows.
 func buildRandomFile(random *rand.ChaCha8, table op.ReferenceTable, rowCount int) []byte {
 	rowSize := 0
-	for key, value := range ledger.ListSpilledRows(append([]byte{byte(table)}, make([]byte, 1024)...)) {
-		rowSize = len(key.Reference) + len(value)
+	for _, value := range ledger.ListSpilledRows(append([]byte{byte(table)}, make([]byte, 1024)...)) {
+		rowSize = referenceSize + len(value)
 		break
 	}
 	file := make([]byte, 1+rowCount*rowSize)
