@@ -61,7 +61,7 @@ func (n *connection) handleReply(pending *request, message protocol.RawMessage, 
 	if refusal != nil && refusal.Reason == protocol.CodeLoginExpired && n.link.loggedIn {
 		n.refreshLogin()
 	}
-	if refusal == nil && pending.isRepeated() {
+	if refusal == nil && pending.provesRecovery() {
 		n.env.applyEvent(timing.RetriesRestarted{}, now)
 	}
 	if refusal == nil || !refusal.Reason.Retryable() && n.link.loggedIn || pending.once {
@@ -70,6 +70,12 @@ func (n *connection) handleReply(pending *request, message protocol.RawMessage, 
 	}
 	n.planRetry(pending, refusal, now)
 	return refusal
+}
+
+// provesRecovery reports whether the success of r ends a series of refusals. A gateway answers some requests,
+// such as the renewal of a ticket, throughout an outage of the brokers. A new series would repeat its prompt retries.
+func (r *request) provesRecovery() bool {
+	return r.AttemptCount > 1 || protocol.RawMessage(r.encoded).Type() >= protocol.TypeStartSession
 }
 
 // planRetry gives a blocked call a back-off of its own, so that the refusals of other requests cannot delay a purchase.
