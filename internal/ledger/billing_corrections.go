@@ -75,7 +75,8 @@ func (b billing) reclaimDeposits(operation op.Referenced, record depositRecord, 
 		b.storeRecord(operation, accountIndex, record)
 		added := lot{accountIndex: accountIndex, class: record.class, cause: cause, isDue: 1}
 		if b.version >= op.Version4 {
-			b.appendCorrection(reference, added, record.requested, computeAmount)
+			// The requested amount is the level of a lowering. That of an adjustment is negative, and it has no level.
+			b.appendCorrection(reference, added, max(0, record.requested), computeAmount)
 		} else {
 			b.insertCorrection(reference, added, computeAmount)
 		}
@@ -84,10 +85,10 @@ func (b billing) reclaimDeposits(operation op.Referenced, record depositRecord, 
 	return protocol.CodeOK
 }
 
-// appendCorrection adds a correction to the timeline of its account. level is that of a lowering.
+// appendCorrection adds a correction to the timeline of its account. level becomes that of its timelineStep.
 func (b billing) appendCorrection(reference Reference, added lot, level int64, computeAmount func(deposits int64) int64) {
 	row, t := b.ensureTimeline(added.accountIndex)
-	step := timelineStep{kind: stepAdjustment, class: added.class, isRecorded: b.needsBillingHistory(&row.value, added.class)}
+	step := timelineStep{kind: stepAdjustment, class: added.class, level: level, isRecorded: b.needsBillingHistory(&row.value, added.class)}
 	if added.cause == causeLowering {
 		step.kind, step.level, step.found = stepLowering, min(level, math.MaxInt64/2), b.computeRetainedAllowance(row)
 	}

@@ -3,11 +3,13 @@ package ledger
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"unsafe"
 
 	"github.com/novellastream/chunkpay/internal/base/codec"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
+	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
 
@@ -134,7 +136,7 @@ func (b billing) reverseBatchRow(reversal *op.ReverseDeposit, result *Result) pr
 		if isAdjusted {
 			b.text = codec.Append(nil, &op.Note{Reason: "reversal of batch " + reversal.Batch.String()})
 			added := lot{accountIndex: record.accountIndex, class: record.class, cause: causeAdjustment, isDue: 1}
-			b.appendCorrection(reference, added, 0, func(int64) int64 { return record.credited })
+			b.appendCorrection(reference, added, b.findPromoExpiry(reversal.Reference, &record), func(int64) int64 { return record.credited })
 		}
 	}
 	if isAdjusted {
@@ -143,6 +145,18 @@ func (b billing) reverseBatchRow(reversal *op.ReverseDeposit, result *Result) pr
 		result.Number = uint64(record.credited)
 	}
 	return protocol.CodeOK
+}
+
+// findPromoExpiry returns the Unix time at which the deposit of record expires, math.MaxInt64 for promo without an
+// expiry, and 0 for another class.
+func (b billing) findPromoExpiry(reference Reference, record *depositRecord) int64 {
+	if record.class != payword.Promo {
+		return 0
+	}
+	if lotIndex, hasLot := b.lots.findRow((*[16]byte)(&reference)); hasLot {
+		return b.lots.readRow(lotIndex).value.expiresAt
+	}
+	return math.MaxInt64
 }
 
 // isTakenBack reports whether a chargeback or an expiry has ended the deposit of record. An adjustment would then take

@@ -92,6 +92,7 @@ type timelineStep struct {
 	amount      int64
 	// level is that of a top-up or a lowering, and found the allowance with escrow that it was compared with.
 	// The refund of a restore of release 0.5 is a stepDeposit that first repays the debt, and raises the earnings to level.
+	// The stepAdjustment that reverses a deposit of promo has that deposit's expiry as level.
 	level, found int64
 	// A step is no longer exact once detachFirstSteps has moved chains that preceded it, or a restore has refunded
 	// one. isDetached marks such a step, and limit keeps it consistent with what it has reported. That is the most

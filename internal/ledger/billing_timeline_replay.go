@@ -61,12 +61,8 @@ func (a *replayedAccount) usePromo(amount, start int64) int64 {
 	if amount == 0 {
 		return 0
 	}
-	spared, rest := a.sumExpiringPromo(start), amount
-	for index := 0; index < len(a.expiringPromos) && rest > 0; index++ {
-		if a.expiringPromos[index].expiresAt > start {
-			rest = debitCounter(&a.expiringPromos[index].remaining, rest)
-		}
-	}
+	spared := a.sumExpiringPromo(start)
+	a.debitExpiringPromo(amount, start+1)
 	used := min(amount, a.deposits.Promo-spared)
 	a.deposits.Promo -= used
 	return debitCounter(&a.earnings.Promo, amount-used)
@@ -274,9 +270,23 @@ func (a *replayedAccount) correctDeposits(step *timelineStep) int64 {
 		// It has already reduced the expiring promo.
 		return max(0, min(step.amount, deposits-a.sumExpiringPromo(math.MaxInt64)))
 	}
-	rest := step.amount
-	for index := 0; index < len(a.expiringPromos) && rest > 0; index++ {
-		rest = debitCounter(&a.expiringPromos[index].remaining, rest)
+	// A reversal that took promo with an earlier expiry than its deposit's would leave that deposit in its place. So the
+	// promo that expires before step.level comes last, after that without an expiry.
+	rest := a.debitExpiringPromo(step.amount, step.level)
+	if step.level > 0 {
+		undated := deposits - (step.amount - rest) - a.sumExpiringPromo(math.MaxInt64)
+		a.debitExpiringPromo(rest-min(rest, max(0, undated)), 0)
 	}
 	return min(step.amount, deposits)
+}
+
+// debitExpiringPromo takes amount from the promo that expires at the Unix time start or later, and returns the rest.
+// It does not change a.deposits.
+func (a *replayedAccount) debitExpiringPromo(amount, start int64) int64 {
+	for index := 0; index < len(a.expiringPromos) && amount > 0; index++ {
+		if a.expiringPromos[index].expiresAt >= start {
+			amount = debitCounter(&a.expiringPromos[index].remaining, amount)
+		}
+	}
+	return amount
 }

@@ -107,6 +107,51 @@ func TestReversalAndExpiryTakeADepositOnce(t *testing.T) {
 	}
 }
 
+// K400: a reversal took the promo that expired first, so the batch's own promo stayed.
+func TestReversalLeavesTheExpiriesOfOtherPromo(t *testing.T) {
+	// A lifetime is in seconds, and 0 is no expiry.
+	lifetimes := []int64{10, 100, 1000, 0}
+	for _, reversedLifetime := range lifetimes {
+		f := newLimitedFixture(t, 1, op.IssuanceLimits{})
+		alice, startTime := makeAccountID(0), f.now
+		depositPromo := func(batch op.BatchID, amount, lifetime int64) *op.DepositInBatch {
+			return f.depositInBatch(alice, payword.Promo, amount, func(deposit *op.DepositInBatch) {
+				deposit.Batch = batch
+				if lifetime > 0 {
+					deposit.Expires, deposit.ExpiresAt = true, startTime.Unix()+lifetime
+				}
+			})
+		}
+		for _, lifetime := range lifetimes {
+			depositPromo(testBatch+1, 100, lifetime)
+		}
+		expectEqual(t, "reversed amount", f.reverseRow(depositPromo(testBatch, 250, reversedLifetime)).Amount, 250)
+		for index, lifetime := range lifetimes[:3] {
+			f.now = startTime.Add(time.Duration(lifetime+1) * time.Second)
+			f.expirePromo()
+			name := fmt.Sprintf("promo after %d s, with a reversed lifetime of %d s", lifetime, reversedLifetime)
+			expectEqual(t, name, f.getBalance(alice).Promo, int64(300-100*index))
+		}
+		f.expectBalanced()
+	}
+}
+
+func TestReversalOfUsedPromoTakesPromoThatExpiresEarlier(t *testing.T) {
+	f := newLimitedFixture(t, 1, op.IssuanceLimits{})
+	alice := makeAccountID(0)
+	deposit := f.depositInBatch(alice, payword.Promo, 500, func(*op.DepositInBatch) {})
+	f.redeemChain(f.startDevice(alice).openChain(makeAccountID(1), 2), 2, true)
+	f.depositInBatch(alice, payword.Promo, 300, func(other *op.DepositInBatch) {
+		other.Batch, other.Expires, other.ExpiresAt = testBatch+1, true, f.now.Unix()+10
+	})
+	expectEqual(t, "reversed amount", f.reverseRow(deposit).Amount, 500)
+	expectEqual(t, "promo", f.getBalance(alice).Promo, 100)
+	f.now = f.now.Add(time.Minute)
+	f.expirePromo()
+	expectEqual(t, "promo after the expiry", f.getBalance(alice).Promo, 0)
+	f.expectBalanced()
+}
+
 func TestAttemptOfAnAppliedCallKeepsItsOutcomeAfterTheReversal(t *testing.T) {
 	f := newLimitedFixture(t, 1, op.IssuanceLimits{})
 	deposit := &op.DepositInBatch{Deposit: op.Deposit{Account: makeAccountID(0), Amount: 5, Class: payword.Cash}, Batch: testBatch}
