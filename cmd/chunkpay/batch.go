@@ -70,7 +70,7 @@ func printBatches(output io.Writer, batches ...ledger.BatchSummary) {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "BATCH\tSTARTED\tOPERATOR\tROWS\tALLOWANCE\tPROMO\tCASH\tSTATE")
 	for _, batch := range batches {
-		fmt.Fprintf(table, "%v\t%s\t%s\t%d\t%d\t%d\t%d\t%s\n", batch.ID, time.UnixMilli(batch.StartedAtMillis).UTC().Format(time.RFC3339),
+		fmt.Fprintf(table, "%v\t%s\t%q\t%d\t%d\t%d\t%d\t%s\n", batch.ID, time.UnixMilli(batch.StartedAtMillis).UTC().Format(time.RFC3339),
 			batch.Operator, batch.RowCount, batch.Credited.Allowance, batch.Credited.Promo, batch.Credited.Cash, describeBatchState(&batch))
 	}
 	table.Flush()
