@@ -62,7 +62,7 @@ func TestKillSwitchNeedsNoLedger(t *testing.T) {
 
 	// An order from a clock that is ahead does not outlast the next command.
 	issuer, future := testutil.Must(p.Config.LoadAdminIssuer()), time.Now().Add(time.Hour).UnixMilli()
-	lift := testutil.Must(issuer.SignRolloutOrder(100, future))
+	lift := testutil.Must(issuer.SignRolloutOrder(auth.RolloutOrder{MaxPercent: 100, IssuedAtMillis: future}))
 	testutil.RequireEqual(t, "status of a valid order", postOrder(first, lift), http.StatusOK)
 	p.applyToBrokers(p.Kill, 3)
 	if output := p.requireCommand("settings", "--rollout", "0"); !strings.Contains(output, "0% on 3 of 3 gateways") {
@@ -70,7 +70,7 @@ func TestKillSwitchNeedsNoLedger(t *testing.T) {
 	}
 	otherKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	for name, token := range map[string]string{
-		"another key's order": testutil.Must(auth.NewIssuer(otherKey, p.Config.ID, "").SignRolloutOrder(100, 2*future)),
+		"another key's order": testutil.Must(auth.NewIssuer(otherKey, p.Config.ID, "").SignRolloutOrder(auth.RolloutOrder{MaxPercent: 100, IssuedAtMillis: 2 * future})),
 		"an admin token":      testutil.Must(issuer.IssueToken("support", time.Hour, auth.Claims{})),
 	} {
 		testutil.RequireEqual(t, "status of "+name, postOrder(first, token), http.StatusUnauthorized)

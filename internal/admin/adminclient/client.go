@@ -126,16 +126,21 @@ func dialBroker(ctx context.Context, network, address string) (net.Conn, error) 
 	return brokerDialer.DialContext(ctx, network, address)
 }
 
+// GetLocalActor returns the name in audit records of whoever signs with the cluster's admin key.
+func GetLocalActor() string {
+	if current, err := user.Current(); err == nil {
+		return "local:" + current.Username
+	}
+	return "local"
+}
+
 // newLocalTokenSource signs a token for each request, so a client never outlives its token.
 func newLocalTokenSource(cluster *config.Cluster) (func() (string, error), error) {
 	issuer, err := cluster.LoadAdminIssuer()
 	if err != nil {
 		return nil, fmt.Errorf("no admin token was given, and none can be signed: %w", err)
 	}
-	actor := "local"
-	if current, err := user.Current(); err == nil {
-		actor += ":" + current.Username
-	}
+	actor := GetLocalActor()
 	roles := []auth.Role{auth.RoleSupport, auth.RoleBilling, auth.RoleOperator}
 	return func() (string, error) { return issuer.IssueToken(actor, localTokenLifetime, auth.Claims{Roles: roles}) }, nil
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/admin"
 	"github.com/novellastream/chunkpay/internal/admin/adminclient"
 	"github.com/novellastream/chunkpay/internal/config"
+	"github.com/novellastream/chunkpay/internal/config/auth"
 	"github.com/novellastream/chunkpay/internal/rpc/registry"
 )
 
@@ -51,7 +52,8 @@ func SendOrder(ctx context.Context, cluster *config.Cluster, client *adminclient
 	}
 	viewerTLS.MinVersion = tls.VersionTLS12
 	for isFirstAttempt := true; ; isFirstAttempt = false {
-		token, err := issuer.SignRolloutOrder(maxPercent, issuedAtMillis)
+		order := auth.RolloutOrder{MaxPercent: maxPercent, IssuedAtMillis: issuedAtMillis, Actor: adminclient.GetLocalActor()}
+		token, err := issuer.SignRolloutOrder(order)
 		if err != nil {
 			return nil, err
 		}

@@ -15,6 +15,8 @@ type RolloutOrder struct {
 	MaxPercent uint8 `json:"max_percent"`
 	// IssuedAtMillis is the Unix time by which orders and settings replace each other.
 	IssuedAtMillis int64 `json:"issued_at_ms"`
+	// Actor names the signer, for the audit records of the gateways. An order of release 0.5.0 has none.
+	Actor string `json:"actor,omitempty"`
 	// Token is the signed form of the other fields, and is empty if there is no order.
 	Token string `json:"token,omitempty"`
 }
@@ -24,11 +26,12 @@ type orderClaims struct {
 	RolloutOrder
 }
 
-// SignRolloutOrder returns the RolloutOrder.Token of a new order.
-func (i *Issuer) SignRolloutOrder(maxPercent uint8, issuedAtMillis int64) (string, error) {
+// SignRolloutOrder returns the RolloutOrder.Token of order.
+func (i *Issuer) SignRolloutOrder(order RolloutOrder) (string, error) {
+	order.Token = ""
 	return i.signClaims(&orderClaims{
 		jwt.RegisteredClaims{Issuer: i.issuer, Audience: jwt.ClaimStrings{orderAudience}},
-		RolloutOrder{MaxPercent: maxPercent, IssuedAtMillis: issuedAtMillis},
+		order,
 	})
 }
 
@@ -59,7 +62,7 @@ func (i *Issuer) AttachRolloutOrder(keySet []byte, order RolloutOrder) (_ []byte
 	if err := json.Unmarshal(keySet, &document); err != nil {
 		return nil, err
 	}
-	if document.Order, err = i.SignRolloutOrder(order.MaxPercent, order.IssuedAtMillis); err != nil {
+	if document.Order, err = i.SignRolloutOrder(order); err != nil {
 		return nil, err
 	}
 	return json.MarshalIndent(document, "", "  ")

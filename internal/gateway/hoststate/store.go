@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"log"
 	"log/slog"
 	"maps"
 	"net/http"
@@ -98,6 +99,8 @@ func (f *file[Content]) write(content Content) error {
 // Store is safe for concurrent use. It implements registry.Listener.
 type Store struct {
 	clusterID string
+	// auditLogger writes JSON, like that of a broker's admin API.
+	auditLogger *slog.Logger
 
 	mutex    sync.Mutex
 	notice   file[registry.Notice]
@@ -111,6 +114,7 @@ type Store struct {
 // Open returns the Store of a gateway in the cluster directory.
 func Open(cluster *config.Cluster, identity config.Identity) *Store {
 	s, directory := &Store{clusterID: cluster.ID}, cluster.ResolvePath(filepath.Join("state", identity.String()))
+	s.auditLogger = slog.New(slog.NewJSONHandler(log.Writer(), nil)).With("gateway", identity.String())
 	s.notice.path, s.order.path = filepath.Join(directory, "notice.json"), filepath.Join(directory, "rollout-order.json")
 	s.brokers.path, s.rollouts.path = filepath.Join(directory, "brokers.json"), filepath.Join(directory, "rollout-settings.json")
 	return s
@@ -222,6 +226,9 @@ func (s *Store) storeOrder(token string) *protocol.Error {
 	if err := s.order.write(order); err != nil {
 		return protocol.Errorf(protocol.CodeUnavailable, "the order cannot be stored: %v", err)
 	}
+	// Anybody can send a request to the pool's address, so a refusal or a repeat has no record.
+	s.auditLogger.Info("admin request", "actor", order.Actor, "operation", "POST "+registry.OrderPath,
+		"max_percent", order.MaxPercent, "issued_at_ms", order.IssuedAtMillis, "code", protocol.CodeOK)
 	return nil
 }
 

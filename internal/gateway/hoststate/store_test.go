@@ -1,6 +1,10 @@
 package hoststate
 
 import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/json"
+	"log"
 	"testing"
 
 	"github.com/novellastream/chunkpay/internal/base/testutil"
@@ -41,5 +45,33 @@ func TestOrderIsLiftedOnlyInAHistoryThatHasALaterSetting(t *testing.T) {
 		if pending := store.GetPendingOrder(); limit != step.expectedLimit || pending != step.expectedPending {
 			t.Errorf("after %s, the limit is %d and the pending order %q, expected %d and %q", step.description, limit, pending, step.expectedLimit, step.expectedPending)
 		}
+	}
+}
+
+// K402: an order changed the rollout without an audit record.
+func TestStoredOrderHasOneAuditRecord(t *testing.T) {
+	var output bytes.Buffer
+	defer log.SetOutput(log.Writer())
+	log.SetOutput(&output)
+	cluster := config.NewCluster()
+	cluster.Directory = t.TempDir()
+	store := Open(cluster, config.PoolIdentity)
+	publicKey, key, err := ed25519.GenerateKey(nil)
+	testutil.RequireNoError(t, err)
+	store.ReceiveNotice(registry.Notice{AdminKeySet: testutil.Must(auth.MarshalKeySet(publicKey))})
+
+	order := auth.RolloutOrder{MaxPercent: 7, IssuedAtMillis: 2000, Actor: "local:dana\n{}"}
+	token := testutil.Must(auth.NewIssuer(key, cluster.ID, "").SignRolloutOrder(order))
+	for _, next := range []string{token, token, "unsigned"} {
+		if refusal := store.storeOrder(next); (refusal == nil) != (next == token) {
+			t.Fatalf("the refusal of order %q is %v", next, refusal)
+		}
+	}
+	var record struct {
+		Message string `json:"msg"`
+		auth.RolloutOrder
+	}
+	if err := json.Unmarshal(output.Bytes(), &record); err != nil || record.Message != "admin request" || record.RolloutOrder != order {
+		t.Errorf("the log is %q (%v), expected one record of %+v", output.String(), err, order)
 	}
 }
