@@ -66,6 +66,7 @@ in place of structs, recovered about half of that. These are the medians, and th
 | 1,000,000 | 9.2 (9.2) | 7.4 (9.1) | 14.8 (19.9) |
 
 A search with routes still costs 1.4 to 1.6 times as much. It reads a second list and the map of addresses, and a symmetric viewer scans 4,096 entries of each list for an open uploader.
+[The tracker's workers](tracker-workers.md#the-index) has the later changes to that scan and to the ring.
 
 ## Labels and files
 

@@ -38,3 +38,19 @@ So all whole swarms stay in partition 0, exactly as before, and only the parts o
 
 Each gateway moves 1/200 of its viewers, and at least 128, every 50 ms, and skips a tracker that has reported a backlog. The earlier rule moved everything within a second, so its rate grew with the failure.
 Uploaders go first because only they improve a reply; any other viewer moves when it searches.
+
+## The index
+
+A search with routes cost 1.4 to 1.6 times as much as in 0.5.0, mostly because a viewer behind a symmetric NAT compared 4,096 entries of each list. Each list now has a bit set of its open uploaders.
+A member had grown from 112 to 144 allocated bytes. An index of shared addresses replaced its ring, which makes it 128 and two aligned cache lines, and an account shrank from 288 to 240.
+
+| Three runs of each, alternately | 0.5.0, without routes | Now, with routes | Now, without |
+| --- | --- | --- | --- |
+| µs for a search among 1,000 uploaders | 2.2, 2.0, 1.8 | 2.6, 3.3, 2.7 | 2.0, 1.8, 1.6 |
+| µs among 20,000 | 3.1, 2.3, 2.4 | 4.0, 3.7, 3.1 | 2.2, 2.0, 2.1 |
+| MiB that three brokers gain in `BenchmarkPopularTitle -scale 0.25` | 248, 225, 229 | 208, 200, 209 | |
+
+So routes still cost about 1.4 times a search of 0.5.0 in these runs, on quiet cores. The profile has no single cause left: the second list, the longer scan for the region, and the route of each candidate.
+
+The figure of 217 MiB in [trackers](trackers.md) is not comparable with today's 586. With the present driver, the brokers of 0.5.0 use 1,051 to 1,218 MiB together at 500,000 viewers, since each joiner leaves an account behind for 10 minutes.
+The new ones use 1,123 to 1,268. About 50 of that is there before the first viewer, and a viewer that a split has moved also leaves its account behind.

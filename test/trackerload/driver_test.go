@@ -26,13 +26,14 @@ var signalPayload = make([]byte, signalSize)
 // load is the size of a run.
 type load struct {
 	gatewayCount, viewerCount, joinsPerSecond int
-	// The audience arrives in the first two thirds of warmUp, and the joins follow for duration.
+	// The audience arrives in the first two thirds of warmUp, and the rate of joins rises from 0 in the last third.
+	// It then holds for duration.
 	warmUp, duration time.Duration
 }
 
 // timing is one answered request.
 type timing struct {
-	// dueAt is the time since the first join.
+	// dueAt is the time since the end of the warm-up.
 	dueAt, latency time.Duration
 	// shard is that of a read.
 	shard uint16
@@ -44,7 +45,9 @@ type tally struct {
 	// sentSearchCount and sentReadCount include the unanswered ones.
 	sentSearchCount, sentReadCount int
 	// shortReplyCount counts the replies with fewer than offersPerJoin holders, refusals included.
-	shortReplyCount, refusalCount                  int
+	shortReplyCount int
+	// joinCount counts the searches after the warm-up that were not refused.
+	joinCount                                      int
 	offerCount, localCount, answerCount, goneCount int
 }
 
@@ -57,8 +60,7 @@ type driver struct {
 	router     *router.Router
 	shardCount uint16
 	random     *rand.Rand
-	// firstJoinAt ends the warm-up.
-	firstJoinAt time.Time
+	warmUpEnd  time.Time
 	// pendingReads is indexed by the tag of a read.
 	pendingReads []timing
 	peers        protocol.Peers
@@ -81,13 +83,13 @@ func (d *driver) run() {
 	viewerCount, arrivalTime := float64(cap(d.viewers)), d.warmUp*2/3
 	processes := []*process{
 		{-d.warmUp, 0, viewerCount / arrivalTime.Seconds(), d.addViewer},
-		{0, d.duration, float64(d.joinsPerSecond) / float64(d.gatewayCount), d.startJoin},
+		{arrivalTime - d.warmUp, d.duration, float64(d.joinsPerSecond) / float64(d.gatewayCount), d.startJoin},
 		{0, d.duration, viewerCount / announceInterval.Seconds(), d.repeatAnnouncement},
 		{0, d.duration, readsPerSecond, d.startRead},
 	}
 	for now := -d.warmUp; now < d.duration; {
 		time.Sleep(tickInterval)
-		now = time.Since(d.firstJoinAt)
+		now = time.Since(d.warmUpEnd)
 		d.update(func() {
 			for _, p := range processes {
 				for ; p.dueAt < min(now, p.endAt); p.dueAt += time.Duration(d.random.ExpFloat64() * float64(time.Second) / p.perSecond) {
@@ -112,6 +114,9 @@ func (d *driver) repeatAnnouncement(time.Duration) {
 
 // startJoin follows a sealed login, whose viewer is a member only for its search until it has sent its next frame.
 func (d *driver) startJoin(dueAt time.Duration) {
+	if -dueAt > time.Duration(d.random.Int64N(int64(d.warmUp/3))) {
+		return
+	}
 	v := d.setViewer(d.random.IntN(len(d.viewers)), drawViewer(d.random, 0, d.viewerCount), d.random)
 	d.sentSearchCount++
 	v.Unlisted = true
@@ -121,10 +126,10 @@ func (d *driver) startJoin(dueAt time.Duration) {
 
 func (d *driver) finishJoin(request trackerclient.Request, reply protocol.RawMessage) {
 	dueAt := request.Context.(time.Duration)
-	d.searches = append(d.searches, timing{dueAt: dueAt, latency: time.Since(d.firstJoinAt) - dueAt})
+	d.searches = append(d.searches, timing{dueAt: dueAt, latency: time.Since(d.warmUpEnd) - dueAt})
 	d.peers.Candidates = d.peers.Candidates[:0]
-	if reply.Decode(&d.peers) != nil {
-		d.refusalCount++
+	if reply.Decode(&d.peers) == nil && dueAt >= 0 {
+		d.joinCount++
 	}
 	v, offered := d.findViewer(request.Peer), selectOffered(&d.peers)
 	// In a small audience, the confined network may have too few uploaders.
@@ -185,7 +190,7 @@ func (d *driver) finishReads(replies []router.Reply) {
 				continue
 			}
 			read := d.pendingReads[reply.Tag]
-			read.latency = time.Since(d.firstJoinAt) - read.dueAt
+			read.latency = time.Since(d.warmUpEnd) - read.dueAt
 			d.reads = append(d.reads, read)
 		}
 	})
@@ -196,7 +201,7 @@ func sumTallies(drivers []*driver) (sum tally) {
 		d.update(func() {
 			sum.searches, sum.reads = append(sum.searches, d.searches...), append(sum.reads, d.reads...)
 			sum.shortReplyCount += d.shortReplyCount
-			sum.refusalCount += d.refusalCount
+			sum.joinCount += d.joinCount
 			sum.offerCount += d.offerCount
 			sum.localCount += d.localCount
 			sum.answerCount += d.answerCount

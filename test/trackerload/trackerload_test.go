@@ -47,7 +47,7 @@ type run struct {
 	running sync.WaitGroup
 }
 
-// startRun returns at the first join.
+// startRun returns at the end of the warm-up.
 func startRun(t testing.TB, size load) *run {
 	r := &run{Cluster: clustertest.Start(t, cluster.Options{Executable: *executableFlag, BrokerCount: *brokerCountFlag, GatewayCount: 1})}
 	r.network = testutil.Must(mtls.LoadNetwork(r.Config, cluster.Gateway(1)))
@@ -63,12 +63,12 @@ func startRun(t testing.TB, size load) *run {
 	}
 	r.waitForDrivers(t, "all trackers are available", func(d *driver) bool { return len(d.client.Links) == *brokerCountFlag })
 	_, r.idleMiB = r.measureBrokers()
-	firstJoinAt := time.Now().Add(size.warmUp)
+	warmUpEnd := time.Now().Add(size.warmUp)
 	for _, d := range r.drivers {
-		d.update(func() { d.firstJoinAt = firstJoinAt })
+		d.update(func() { d.warmUpEnd = warmUpEnd })
 		r.running.Go(d.run)
 	}
-	time.Sleep(time.Until(firstJoinAt))
+	time.Sleep(time.Until(warmUpEnd))
 	return r
 }
 
@@ -163,9 +163,10 @@ func runBenchmark(b *testing.B, size load, killAt time.Duration) {
 
 	sum := sumTallies(r.drivers)
 	// A request that is due just before the kill may still be at the broker.
-	isSteady := func(t timing) bool { return t.dueAt < steadyTime-time.Second }
+	isSteady := func(t timing) bool { return t.dueAt >= 0 && t.dueAt < steadyTime-time.Second }
+	followsKill := func(t timing) bool { return t.dueAt >= steadyTime-time.Second }
 	b.ReportMetric(0, "ns/op")
-	b.ReportMetric(float64(len(sum.searches)-sum.refusalCount)/size.duration.Seconds(), "joins/s")
+	b.ReportMetric(float64(sum.joinCount)/size.duration.Seconds(), "joins/s")
 	b.ReportMetric(float64(sum.shortReplyCount)/float64(len(sum.searches))*100, "short-reply-%")
 	b.ReportMetric(float64(sum.localCount)/float64(sum.offerCount)*100, "local-%")
 	b.ReportMetric(float64(sum.answerCount)/float64(sum.offerCount)*100, "answered-%")
@@ -175,11 +176,11 @@ func runBenchmark(b *testing.B, size load, killAt time.Duration) {
 	b.ReportMetric(findQuantile(sum.reads, 0.99, isSteady), "read-p99-ms")
 	b.ReportMetric(findQuantile(sum.reads, 1, isSteady), "read-max-ms")
 	if killAt > 0 {
-		keepsLeader := func(t timing) bool { return !isSteady(t) && !slices.Contains(ledShards, t.shard) }
-		b.ReportMetric(findQuantile(sum.searches, 0.99, func(t timing) bool { return !isSteady(t) }), "kill-search-p99-ms")
+		keepsLeader := func(t timing) bool { return followsKill(t) && !slices.Contains(ledShards, t.shard) }
+		b.ReportMetric(findQuantile(sum.searches, 0.99, followsKill), "kill-search-p99-ms")
 		b.ReportMetric(findQuantile(sum.reads, 0.99, keepsLeader), "kill-read-p99-ms")
 		b.ReportMetric(findQuantile(sum.reads, 1, keepsLeader), "kill-read-max-ms")
-		b.ReportMetric(findQuantile(sum.reads, 1, func(t timing) bool { return !isSteady(t) }), "election-read-max-ms")
+		b.ReportMetric(findQuantile(sum.reads, 1, followsKill), "election-read-max-ms")
 	}
 }
 

@@ -139,6 +139,10 @@ func (g *Session) takeBatch() {
 	q.remaining = q.current.items
 	q.taken.Signal()
 	g.reportBacklogLocked(time.Since(q.current.arrivalTime) >= backlogDelay)
+	if q.isBacklogged {
+		// The broker adds threads under load, and the next sweep would notice that late.
+		g.service.workers.updateThreadCount()
+	}
 }
 
 // reviewBacklog ends the backlog of a gateway that has sent nothing since.

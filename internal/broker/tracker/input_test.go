@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"runtime"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -45,7 +46,6 @@ func (g *fakeGateway) requireReplyType(expected protocol.Type) {
 
 func TestBusyPartitionDelaysNeitherTheReaderNorSignalsNorOtherPartitions(t *testing.T) {
 	service := newTestService()
-	service.workers.threadCount.Store(8)
 	blocked, other := connectGateway(t, service, 1), connectGateway(t, service, 2)
 	other.send(1, &wire.Member{Announce: newAnnounce(0, 0), Partition: 1}, false)
 	busy := service.partitions.lock(0)
@@ -65,8 +65,8 @@ func TestBusyPartitionDelaysNeitherTheReaderNorSignalsNorOtherPartitions(t *test
 }
 
 func TestPoolGrowsWithTheThreadsWhileAllGatewaysWait(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	service := newTestService()
-	service.workers.threadCount.Store(1)
 	var gateways []*fakeGateway
 	for route := range wire.Route(8) {
 		gateways = append(gateways, connectGateway(t, service, route))
@@ -76,7 +76,8 @@ func TestPoolGrowsWithTheThreadsWhileAllGatewaysWait(t *testing.T) {
 		member := &wire.Member{Announce: newAnnounce(0, 0), Partition: partition}
 		testutil.RequireNoError(t, gateways[index].QueueItems(encodeItem(1, member), false))
 	}
-	service.workers.threadCount.Store(8)
+	runtime.GOMAXPROCS(8)
+	service.workers.updateThreadCount()
 	first.mutex.Unlock()
 	// The first worker now waits for the second partition, so only a further one can finish this gateway.
 	gateways[len(gateways)-1].waitForWorkers()
