@@ -185,6 +185,8 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [Splitting a large swarm](decisions/split-swarms.md)
 - [Why was I not paid?](decisions/trace.md)
 - [The tracker's workers](decisions/tracker-workers.md)
+- [Batches, their reversal and limits on issued credit](decisions/issued-credit.md)
+- [Tables that grow without a stall](decisions/table-growth.md)
 
 ## Bugs
 

@@ -66,7 +66,7 @@ func (c *Cluster) LoadStaffExchanger(ctx context.Context) (*auth.Exchanger, erro
 	}
 	provider, err := c.loadProviderVerifier(ctx, "staff.jwks", c.Staff.JWKS, auth.Rules{
 		Issuer: c.Staff.Issuer, Audience: c.Staff.Audience, RefusedAudience: c.Login.Audience,
-		SubjectClaim: c.Staff.SubjectClaim, GroupsClaim: cmp.Or(c.Staff.GroupsClaim, "groups"),
+		SubjectClaim: c.Staff.SubjectClaim, RefusesUnverifiedEmail: true, GroupsClaim: cmp.Or(c.Staff.GroupsClaim, "groups"),
 	})
 	if err != nil {
 		return nil, err

@@ -315,3 +315,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K325: a burst that exceeds the packet budget recovers too slowly](K325-recovery-below-the-budget.md)
 - [K395: copies of a logged header kept an account from opening chains](K395-copies-use-the-accounts-chains.md)
 - [K396: a payee could use up its payer's budget by repeating a retirement](K396-repeated-retirement.md)
+- [K400: a reversal takes the promo that expires first, and leaves the batch's own](K400-reversal-takes-other-promo.md)
+- [K401: the manual's procedure for a corrected file credits a repeated row twice](K401-corrected-file-credits-twice.md)
+- [K402: the kill switch has no audit record](K402-order-without-audit-record.md)
+- [K403: an operator's name can add lines to `batch list`](K403-operator-in-the-batch-list.md)

@@ -26,6 +26,8 @@ type Rules struct {
 	OtherAudiences []string
 	// RefusedAudience, unless it is empty, refuses a token that names it, whichever other audiences the token has.
 	RefusedAudience string
+	// RefusesUnverifiedEmail refuses a subject from the claim "email" if the issuer states that it has not verified it.
+	RefusesUnverifiedEmail bool
 	// GroupsClaim, unless it is empty, names the claim that lists the subject's groups.
 	GroupsClaim string
 	// SubjectClaim names the claim that identifies the account. The default is "sub".
@@ -137,6 +139,10 @@ func (v *Verifier) readClaims(content jwt.MapClaims, claims *Claims) error {
 	// The JSON decoder turns all invalid text into this character, so two subjects could share an account.
 	if strings.ContainsRune(claims.Subject, utf8.RuneError) {
 		return fmt.Errorf("claim %q is not valid Unicode", subjectClaim)
+	}
+	// Some issuers send this claim as a string.
+	if v.rules.RefusesUnverifiedEmail && subjectClaim == "email" && fmt.Sprint(content["email_verified"]) == "false" {
+		return errors.New(`claim "email_verified" is false, so claim "email" may name another person`)
 	}
 	if v.rules.GroupsClaim != "" {
 		return readGroups(content, v.rules.GroupsClaim, claims)
