@@ -14,9 +14,6 @@ type Observer struct {
 	Open func(OpenEvent)
 	// Redeem is called once for each submitted redemption.
 	Redeem func(RedeemEvent)
-	// Release is called for each chain that the client gives up unused, as its payer. Its payee or a gateway
-	// may then finalize it, of which this client learns only through its balance.
-	Release func(payword.Terms)
 	// Balance is called for every reply that carries the account's balance, after
 	// the other events of that reply.
 	Balance func(BalanceEvent)

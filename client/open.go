@@ -299,7 +299,6 @@ func (p *Payer) setRefusal(refusal *Error) {
 func (o *opener) releaseCommitment(peer PeerID, commitment *payword.Commitment, now time.Time) {
 	o.redeemer.cancelCommitment(commitment, now)
 	o.swarm.queueRelease(peer, commitment, now)
-	queueCallback(o.env, o.env.config.Observer.Release, commitment.Terms)
 }
 
 func (o *opener) recordAbandonedPayee(account payword.AccountID) {

@@ -97,7 +97,7 @@ func (n *connection) appendHello(frame []byte, requestID uint32) []byte {
 	n.env.loginIssuedAt = findIssueTime(n.loginToken, time.Now())
 	frame = protocol.AppendMessage(frame, requestID, &protocol.Hello{Version: protocol.Version, LoginToken: n.loginToken})
 	// A refusal with request ID 0 would concern the connection, whereas those of these messages are ignored.
-	frame = protocol.AppendMessage(frame, n.env.requests.allocateRequestID(), &protocol.AcceptExtensions{PackedReplies: true, DeferredReleases: true})
+	frame = protocol.AppendMessage(frame, n.env.requests.allocateRequestID(), &protocol.AcceptExtensions{PackedReplies: true, SilentReleases: true})
 	if n.gateways.directory == nil {
 		frame = protocol.AppendMessage(frame, n.env.requests.allocateRequestID(), &protocol.GetDirectory{})
 	}

@@ -35,9 +35,8 @@ const TypeAcceptExtensions Type = 17
 type AcceptExtensions struct {
 	// PackedReplies, in the extension, permits PackedOpened and PackedJoined in place of Opened and Joined.
 	PackedReplies bool
-	// DeferredReleases, in the extension, lets a SignalRelease to this connection wait for the next
-	// frame, and one from this connection go without a SignalGone.
-	DeferredReleases bool
+	// SilentReleases, in the extension, lets an undelivered SignalRelease from this connection go without a SignalGone.
+	SilentReleases bool
 }
 
 // Type implements Message.
@@ -53,7 +52,7 @@ func (m *AcceptExtensions) TranscodeExtension(c *codec.Codec) {
 		return
 	}
 	c.Bool(&m.PackedReplies)
-	c.Bool(&m.DeferredReleases)
+	c.Bool(&m.SilentReleases)
 }
 
 // FinishExtendedMessage is FinishMessage for a message whose extension is frame[extensionStart:].

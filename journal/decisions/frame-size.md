@@ -1,5 +1,7 @@
 # Making a frame fit one segment
 
+Its choice for redemptions is replaced by [One segment for each frame](one-segment.md).
+
 ## Problem
 
 Packets set the number of gateway hosts, and a tenth of them were the further segments of large frames. An offer carried a whole SDP, which is

@@ -136,14 +136,10 @@ func (h *Hub) forwardLedgerRequest(v *viewer, message protocol.RawMessage) *prot
 	if refusal == nil {
 		refusal = h.SubmitRequest(shard, v.account.ID, message, uint64(v.peer))
 	}
-	if refusal != nil {
-		return refusal
+	if refusal == nil {
+		h.outbox.beginRequest(v)
 	}
-	h.outbox.beginRequest(v)
-	if message.Type() == protocol.TypeRetireHandles {
-		h.releases.cancelDeferredReleases(v)
-	}
-	return nil
+	return refusal
 }
 
 // submitForAccount sends a ledger request with gatewayTag, and charges account for it.

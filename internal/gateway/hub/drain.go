@@ -61,9 +61,8 @@ func (h *Hub) DisconnectIdleViewers(count int) {
 	}
 }
 
-// disconnectViewer sends all output of v, deferred or not, and leaves v to another gateway.
+// disconnectViewer sends the output of v, and leaves v to another gateway.
 func (h *Hub) disconnectViewer(v *viewer) {
-	h.outbox.commitDeferredOutput(v)
 	h.outbox.writeOutput(v)
 	h.removeViewer(v, causeShutdown)
 }

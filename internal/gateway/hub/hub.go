@@ -166,7 +166,6 @@ func (h *Hub) removeViewer(v *viewer, cause CloseCause) {
 		h.requestTimer.finishRequest(v)
 	}
 	h.outbox.releaseOutput(v)
-	h.outbox.discardDeferredOutput(v)
 	h.swarms.leaveSwarm(v)
 	h.viewers.removeViewer(v)
 	h.surge.recordDeparture(v.connectedAt, h.now)

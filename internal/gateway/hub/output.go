@@ -91,11 +91,9 @@ func (o *outbox) sendFrame(v *viewer, frame []byte) {
 	}
 }
 
-// writeOutput sends the output of v with its deferred messages, if it has any output.
+// writeOutput sends the output of v, if it has any.
 func (o *outbox) writeOutput(v *viewer) {
-	if v.output != nil && v.deferredOutput != nil {
-		o.commitDeferredOutput(v)
-	}
+	o.attachPollTime(v)
 	if v.output != nil {
 		o.sendFrame(v, v.output)
 		o.releaseOutput(v)

@@ -137,14 +137,10 @@ func (r *signalRelay) admitSignal(receiver *viewer, relay *wire.Relay) bool {
 	return true
 }
 
-// sendSignal is sendMessage without its allocations, except for the signals that nobody waits for.
+// sendSignal is sendMessage without its allocations. It omits a protocol.SignalGone that v does not need.
 func (r *signalRelay) sendSignal(v *viewer, signal *protocol.Signal) {
 	r.hub.Metrics.Signals[min(signal.Kind, protocol.SignalGone)].Inc()
-	if v.preferences.DeferredReleases && signal.Kind == protocol.SignalRelease {
-		r.hub.outbox.deferMessage(v, 0, new(*signal))
-		return
-	}
-	if v.preferences.DeferredReleases && signal.Kind == protocol.SignalGone && r.hub.now >= v.awaitsGoneUntil {
+	if v.preferences.SilentReleases && signal.Kind == protocol.SignalGone && r.hub.now >= v.awaitsGoneUntil {
 		return // It concerns a release, whose payer cancels the chain in any case.
 	}
 	encoder := codec.NewEncoder(protocol.BeginMessage(r.hub.outbox.beginOutput(v), protocol.TypeSignal, 0))

@@ -46,8 +46,8 @@ type viewer struct {
 	unproven *SealedLogin
 	// output holds the messages of the next frame, or is nil.
 	output []byte
-	// deferredOutput holds the messages that wait for any next frame, or is nil.
-	deferredOutput []byte
+	// pollTimeReply is the encoded protocol.PollTime that waits for any next frame, or nil.
+	pollTimeReply []byte
 
 	// lastReceivedAt starts as the time of the connection.
 	lastReceivedAt, lastSentAt, keptAliveAt time.Duration
@@ -66,8 +66,6 @@ type viewer struct {
 
 	// anonymousCost is the input before the login.
 	anonymousCost int32
-	// cancelledOutputSize is the size of the start of deferredOutput whose releases the gateway has cancelled.
-	cancelledOutputSize uint16
 	// pendingCount is the number of requests that brokers and trackers have not answered.
 	pendingCount uint8
 	// unansweredOfferCount counts only the offers of the last received frame.

@@ -33,7 +33,7 @@ type Metrics struct {
 	factory promauto.Factory
 
 	ReceivedFrames, SentFrames, Candidates prometheus.Counter
-	DelayedJoins, LostReleases             prometheus.Counter
+	DelayedJoins                           prometheus.Counter
 	RefusedConnections                     prometheus.Counter
 	FullHandshakes, ResumedHandshakes      prometheus.Counter
 	Messages                               [256]prometheus.Counter
@@ -68,7 +68,6 @@ func NewMetrics(registerer prometheus.Registerer) *Metrics {
 	m.RefusedConnections = newCounter("refused_connections_total", "Connections closed before their handshake, at the connection limit or in overload.")
 	m.refusals = newVector("refusals_total", "code", "Error messages sent to viewers.")
 
-	m.LostReleases = newCounter("lost_releases_total", "Releases that waited for a frame when their receiver's connection ended.")
 	m.UnprovenCloses = newCounter("unproven_closes_total", "Connections with a sealed login that ended before their proof.")
 	sealedLogins := newVector("sealed_logins_total", "outcome", "Logins in upgrade requests.")
 	for outcome, name := range sealOutcomeNames {

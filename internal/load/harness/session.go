@@ -109,7 +109,6 @@ func (g *generator) newSession(action schedule.Action, dueAt time.Time) (*sessio
 	configuration.Dialer, configuration.Directory = dialer, g.newDirectorySource(dialer)
 	configuration.Observer = client.Observer{
 		Open: s.observeOpen, Redeem: s.observeRedemption, Balance: s.observeBalance, Frame: s.observeFrame,
-		Release: g.Book.RecordRelease,
 	}
 	if !a.reloadsWallet {
 		// Background saves are invisible unless the wallet is read again.

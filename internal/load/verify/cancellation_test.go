@@ -15,7 +15,6 @@ func TestUnseenRefundNeedsTheExitsOfTheChainsOwnSessions(t *testing.T) {
 	exitPayer := func(f *fixture) { f.payer.RecordExit(time.Now(), 0) }
 	exitPayee := func(f *fixture) { f.payee.RecordExit(time.Now(), 0) }
 	openUnused := func(f *fixture) { f.terms.Chain.Sequence = 1; f.book.RecordOpened(&f.terms) }
-	release := func(f *fixture) { f.book.RecordRelease(f.terms) }
 	waitPastCancellation := func(*fixture) { time.Sleep(maxCancellationDelay) }
 	useNewHandle := func(f *fixture) {
 		f.terms.Chain.Sequence, f.terms.Payee.Nonce = 2, payword.Nonce{1}
@@ -32,9 +31,6 @@ func TestUnseenRefundNeedsTheExitsOfTheChainsOwnSessions(t *testing.T) {
 		"payee leaves first":              {[]func(*fixture){openUnused, exitPayee, waitPastCancellation, exitPayer}, 0},
 		"payer leaves first":              {[]func(*fixture){openUnused, exitPayer, exitPayee}, 0},
 		"open under a retired handle":     {[]func(*fixture){exitPayee, openUnused, exitPayer}, 0},
-		"payee leaves after a release":    {[]func(*fixture){openUnused, release, waitPastCancellation, exitPayee}, 0},
-		"payee leaves without a release":  {[]func(*fixture){openUnused, exitPayee}, 1},
-		"payee stays after a release":     {[]func(*fixture){exitPayee, openUnused, release}, 1},
 		"both have returned":              {[]func(*fixture){exitPayer, exitPayee, openUnused}, 1},
 		"handle of the returned payee":    {[]func(*fixture){exitPayee, useNewHandle, openUnused, exitPayer}, 1},
 		"payee leaves after the one try":  {[]func(*fixture){openUnused, exitPayer, waitPastCancellation, exitPayee}, 1},

@@ -32,8 +32,6 @@ type Chain struct {
 	class                                       payword.Class
 	// isClosed is set once the ledger has acknowledged a final redemption.
 	isClosed bool
-	// isReleased is set once the payer has given the chain up unused.
-	isReleased bool
 	// isLossExpected is set if the payee was refused for good or crashed, so that its
 	// unacknowledged tokens are not silently dropped ones.
 	isLossExpected bool
