@@ -110,7 +110,7 @@ func TestLostReplyRetriedAfterARestartHasOneEffect(t *testing.T) {
 	h := startCluster(t)
 
 	h.runSubtest("open", func(t *testing.T, h *harness) {
-		dropper := newReplyDropper(protocol.TypeOpened)
+		dropper := newReplyDropper(protocol.TypePackedOpened)
 		payer := h.connectDevice(h.createAccount(payword.Allowance, ampleFunds), 0, dropper.wrapDialer)
 		chain := buildChain(h.startSession(payer), 1, payword.NewHandle(payword.AccountID{1}), 100)
 		h.crashBeforeReply(payer, dropper, func() error { return chain.requestCommitment(h.ctx, payer) })
@@ -118,7 +118,8 @@ func TestLostReplyRetriedAfterARestartHasOneEffect(t *testing.T) {
 		payer = h.connectDevice(payer.subject, 1)
 		testutil.RequireNoError(t, chain.requestCommitment(h.ctx, payer))
 		var lost protocol.Opened
-		testutil.RequireEqual(t, "decoding error", dropper.firstReply.Decode(&lost), nil)
+		packed := &protocol.PackedOpened{Reply: &lost, Request: chain.open}
+		testutil.RequireEqual(t, "decoding error", dropper.firstReply.Decode(packed), nil)
 		testutil.RequireEqual(t, "terms", chain.commitment.Terms, lost.Results[0].Commitment.Terms)
 		testutil.RequireEqual(t, "balance", h.readBalance(payer), client.Balance{Allowance: ampleFunds - 100*price, Escrow: 100 * price})
 	})
