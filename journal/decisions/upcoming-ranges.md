@@ -1,5 +1,7 @@
 # Recovering the offload that the periodic frame cost
 
+Upcoming ranges were later shipped in another form: [Where the upload of `internet.json` idles](idle-upload.md).
+
 ## Problem
 
 Against the baseline b235986, offload had fallen by 1.4 points on `finale.json` and 2.3 on `realistic.json`. **No remedy was shipped:** none survived repetition.
