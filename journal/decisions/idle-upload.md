@@ -43,7 +43,7 @@ Uploaders behind a symmetric NAT without IPv6 have 9 of those, since only 14% of
 
 | Change | Driver | Its own gain |
 | --- | --- | --- |
-| A tracker names a range that stays in place up to 55 s early, and the pair waits for it | Fluid, small | 0.7 points over a lead of 25 s, which had 0.4 over none |
+| A tracker names a range that stays in place up to 55 s early, and the pair waits for it | Fluid, small | 0.6 points over a lead of 25 s, which had 0.3 over none |
 | A viewer with few sources keeps a saturated or a proven uploader for 2 minutes, and that uploader keeps it while a slot is free | Fluid, small, without seeding | 0.3 points. Frames fell from 0.047 to 0.042, and chains from 100 to 83 for each viewer-hour |
 | Up to 32 subflows in place of 9, while other pairs use up to 80% of the uplink in place of 50% | Packet, dense, three seeds, together with the aligned pieces below | Links of 50 Mbit/s went from 62, 69 and 81% of their capacity to 75, 76 and 84%. The offload rose by 0.5 points, and connections by a fifth |
 | Links below 4 Mbit/s do not seed | Fluid | Their ranges cost 0.40 points and returned 0.13. The gain was not measured alone |
