@@ -18,8 +18,8 @@ import (
 const (
 	// gcPercent is low because the ledger's tables hold no pointers: a
 	// collection is cheap, and memory that the heap grows into is not.
-	gcPercent = 30
-	// ballastSize gives a small heap about 50 MB between collections.
+	gcPercent = 20
+	// ballastSize gives a small heap about 35 MB between collections.
 	ballastSize = 160 << 20
 
 	// timerSlack is well below the lead of the routers' writes over a round.
