@@ -1,5 +1,7 @@
 # What one round costs a broker
 
+Its timing is replaced by [rounds that a join starts](rounds-that-a-join-starts.md).
+
 ## Problem
 
 After [batch-windows.md](batch-windows.md), brokers took 2.0 cores per million viewers at full size, and 0.54 cores at scale 0.05, where

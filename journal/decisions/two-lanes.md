@@ -1,5 +1,7 @@
 # Two lanes, and one acceptor for each host
 
+Its timing is replaced by [rounds that a join starts](rounds-that-a-join-starts.md).
+
 ## Problem
 
 The kernel spread new connections over all processes of a host. So every process had joiners, and had to wake, search and write to every broker in each
