@@ -47,7 +47,7 @@ These are cores per million viewers. The samples cover 96% of the CPU time.
 | --- | --- | --- |
 | [The new rounds](rounds-that-a-join-starts.md) | 12 ms less for a first commitment, at the same CPU time | Yes |
 | [A steadier reserve](unused-chains.md) | Up to 5.5% fewer chains | Yes |
-| Snapshots at half the state's size, from 4 MiB | The logs held 46 MiB of a broker's heap at the end; up to 190 were possible before. Snapshots took 3.0 s in place of 0.8, or 1% more in all. [An earlier measurement](broker-throughput.md) suggests 3% for a saturated ledger | Yes, for the memory |
+| Snapshots at half the state's size, from 4 MiB | The logs held 46 MiB of a broker's heap at the end, and may hold half of what they could before. The brokers' files took 6.7 s in place of 6.1. [An earlier measurement](broker-throughput.md) suggests 3% for a saturated ledger | Yes, for the memory |
 | Verifying a log segment as a stream; prefetching in the gateway's sweep | 32 MiB less garbage for each segment; the timers' time fell from 2.6 to 1.5 s, on different machines | Yes |
 | `GOGC` of 20 in brokers, in place of 30 | By calculation, 160 MiB less for 0.3% of the CPU time. **It came after the last run** | Yes |
 | Profile-guided optimization | 74.0 s against 74.2 | No: it only lengthens the build |
@@ -65,10 +65,10 @@ These are cores per million viewers. The samples cover 96% of the CPU time.
 | The load generator, as the remainder | 9 | |
 | In all | 168 | 210 |
 
-Every third round also carries the slow lane, and its joins wait for all of it. Answering the joins of such a round first, and a window of 25 ms, would each save about 10 to 15 ms at the p99. The second costs about 5% of the CPU time,
+Every third round also carries the slow lane, and its joins wait for all of it. Answering the joins of such a round first, and a window of 25 ms, were not built. By estimate, each would save 10 to 15 ms at the p99, and the second would cost 5% of the CPU time,
 so 180 ms and 0.85 pull in opposite directions.
 
 ## What remains
 
 The profile is flat. Handshakes are at what `crypto/tls` allows, and the sends follow the number of frames, which is still 2.2 times the periodic ones. Nearly half are offers, answers and replacements.
-The measured levers that are left add up to about 6%: a slow period of 160 ms (3%), the collector of accepting processes (1%), two first offers (1%) and the old snapshot rule (1%). Each costs latency, memory or possibly offload.
+The measured levers that are left add up to about 5%: a slow period of 160 ms (3%), the collector of accepting processes (1%) and two first offers (1%). Each costs latency, memory or possibly offload.
