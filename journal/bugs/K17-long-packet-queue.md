@@ -25,7 +25,7 @@ Each cell is the time after the fault until 95% of the viewers were served, in o
 | No limit, the pause of pairing, and a share that always follows a queue of 20 ms | 120 s | 120 s behind nginx | 0 s, 0 s | Collapsed; not finished |
 | No limit, the pause of pairing, and a surge that is throttled from a queue of 50 ms | 110 s; 100 s behind HAProxy | 110 s behind nginx | 0 s, 0 s; 10 s behind HAProxy | 0 s, 150 s, 170 s |
 
-[The documentation](../../docs/overload.md#tests) has the final figures.
+[The entry for 0.5.0](../decisions/overload-figures-0.5.md) has the final figures.
 
 **The limit is 16 s, and rises with the measured round trip.** It becomes four times TCP's own timeout once that is longer. TCP learns of a queue only from the first acknowledgement, so the starting value matters.
 With 4 s the queue drained about 20 s later than without a limit, and with 8 s a queue of 20 s behind nginx still held 5 s when the run was stopped, 140 s after the fault. With 16 s it drained as fast as without one.
@@ -96,7 +96,7 @@ Why the testers' script had taken only 100 to 110 s was not traced. The cost is 
 
 ## What remains
 
-With queues of 10 and 20 s, directly and behind each proxy, all 19 valid runs ended unaided with nothing pending, and 17 met their goals. [The documentation](../../docs/overload.md#tests) has the times.
+With queues of 10 and 20 s, directly and behind each proxy, all 19 valid runs ended unaided with nothing pending, and 17 met their goals. [The entry for 0.5.0](../decisions/overload-figures-0.5.md) has the times.
 The other two ran while the host had a load above 300. In one of them the network stayed full until about 190 s after the fault, which was not traced.
 The restart behind a queue of 2 s rose steadily in four direct runs. Behind each proxy it ended too, but its count fell once, so those two runs failed.
 

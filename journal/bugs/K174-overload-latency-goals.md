@@ -30,6 +30,6 @@ The likely cause is the processor time for the second round trip of [K33](K33-to
 ## What remains
 
 The goals that every run misses keep their original limits as expected failures, and enforce wider ones. Those that only some runs miss still fail their tests. A marker that accepts either result was tried for them, with wider limits.
-A second model rejected it, because such a test notices neither a fix nor a smaller regression. [The documentation](../../docs/overload.md#tests) has the figures, and names the runs that still failed.
+A second model rejected it, because such a test notices neither a fix nor a smaller regression. [The entry for 0.5.0](../decisions/overload-figures-0.5.md) has the figures, and names the runs that still failed.
 
 **Test.** `TestConnectionsOutlastATotalCut`, the large cases of `TestFirstCommitmentsPassABurstOfRedemptions`, and the nginx case of `TestJoinsBeyondTheGatewaysCPU` are expected to fail.

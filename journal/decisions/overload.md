@@ -128,7 +128,7 @@ affect every service on the host, and the goal is met without them.
 
 ## What remains
 
-[The documentation](../../docs/overload.md#tests) has the final figures.
+[The entry for 0.5.0](overload-figures-0.5.md) has the final figures.
 
 - Behind a proxy and a queue of 2 s, the margin is 2 to 10 s.
 - Behind nginx and a queue of 0.1 s, some redemptions waited for minutes. That was not traced.

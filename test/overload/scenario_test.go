@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/novellastream/chunkpay/client"
+	"github.com/novellastream/chunkpay/internal/load/measure"
 	"github.com/novellastream/chunkpay/internal/load/workload"
 )
 
@@ -30,32 +31,39 @@ func runShortScenario(t *testing.T, event workload.Event) *timeline {
 	return f.finishBench()
 }
 
-// checkFrameCount limits the frames with causes during event, for each viewer that takes part in it.
-func (l *timeline) checkFrameCount(event workload.Event, maxFramesPerViewer float64, causes ...client.FrameCause) {
-	l.t.Helper()
-	interval := l.sumSeconds(int(event.At), int(event.At+event.Over))
+// countFrames returns the number of frames with causes from second from until second to.
+func (l *timeline) countFrames(from, to int, causes ...client.FrameCause) (frameCount int) {
+	interval := l.sumSeconds(from, to)
 	countsByCause := interval.CountFramesByCause()
-	var frameCount int64
+	l.t.Logf("the frames from second %d to %d are %v", from, to, countsByCause)
 	for _, cause := range causes {
-		frameCount += countsByCause[string(cause)]
+		frameCount += int(countsByCause[string(cause)])
 	}
-	framesPerViewer := float64(frameCount) / float64(event.Count)
-	l.t.Logf("%v caused %.2f frames for each viewer; all frames are %v", causes, framesPerViewer, countsByCause)
-	if frameCount == 0 || framesPerViewer > maxFramesPerViewer {
-		l.t.Errorf("expected more than 0 and at most %.2f frames for each viewer", maxFramesPerViewer)
-	}
+	return frameCount
 }
 
-// TestShortScenarioBurst lets every viewer leave within 30 s. Those that linger leave after that time.
+// TestShortScenarioBurst lets every viewer leave within 30 s. Half of them linger for up to 55 s, so about 300
+// close after lateSecond. By then, the retries of viewers that close at once have ended.
 func TestShortScenarioBurst(t *testing.T) {
 	t.Parallel()
-	event := workload.Event{At: shortEventStart, Type: workload.Leave, Count: shortViewerCount, Over: 30}
-	runShortScenario(t, event).checkFrameCount(event, 1.4, client.FrameCauseExit, "replacement")
+	const eventSeconds, lateSecond, minFrameCount = 30, 60, shortViewerCount / 20
+	line := runShortScenario(t, workload.Event{At: shortEventStart, Type: workload.Leave, Count: shortViewerCount, Over: eventSeconds})
+	if frameCount := line.countFrames(lateSecond, shortRunTime, client.FrameCauseExit); frameCount < minFrameCount {
+		t.Errorf("%d frames of exits have followed second %d, expected at least %d", frameCount, lateSecond, minFrameCount)
+	}
 }
 
 // TestShortScenarioAutoplay moves a quarter of the viewers to the next episode within 10 s. They keep their pairs.
 func TestShortScenarioAutoplay(t *testing.T) {
 	t.Parallel()
-	event := workload.Event{At: shortEventStart, Type: workload.Switch, Count: shortViewerCount / 4, Over: 10}
-	runShortScenario(t, event).checkFrameCount(event, 2, client.FrameCauseJoin, client.FrameCauseAnswer, client.FrameCauseExit, "replacement")
+	const eventSeconds, switchCount, maxFrameCount = 10, shortViewerCount / 4, shortViewerCount / 2
+	line := runShortScenario(t, workload.Event{At: shortEventStart, Type: workload.Switch, Count: switchCount, Over: eventSeconds})
+	if count := line.sumSeconds(0, shortRunTime).Counters[measure.TitleSwitches]; count < switchCount/2 {
+		t.Errorf("%d viewers have switched, expected about %d", count, switchCount)
+	}
+	// bench counts the pairing of a viewer that has not just started a title as a replacement.
+	causes := []client.FrameCause{client.FrameCauseJoin, client.FrameCauseAnswer, client.FrameCauseExit, "replacement"}
+	if frameCount := line.countFrames(shortEventStart, shortEventStart+eventSeconds, causes...); frameCount > maxFrameCount {
+		t.Errorf("%v have caused %d frames, expected at most %d", causes, frameCount, maxFrameCount)
+	}
 }
