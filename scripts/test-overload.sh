@@ -3,7 +3,7 @@
 # It needs Linux, root, iproute2, nftables and haproxy.
 #
 # Usage: scripts/test-overload.sh [OPTIONS OF go test]
-#   -run PATTERN        selects scenarios; CI runs those that match TestShortCongestion
+#   -run PATTERN        selects scenarios; CI runs those that match TestShort
 #   -chunkpay FILE      tests that executable instead of the working tree
 #   -output DIRECTORY   receives a CSV timeline of each run
 set -euo pipefail
