@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"github.com/novellastream/chunkpay/internal/base/paged"
 	"github.com/novellastream/chunkpay/payword"
 	"github.com/novellastream/chunkpay/protocol"
 )
@@ -61,8 +62,13 @@ func (s *Shard) CountAccounts() uint32 {
 	return s.accounts.rowCount
 }
 
-// ReadBalanceAt returns the account with an Activity.AccountIndex, and its balance.
-func (s *Snapshot) ReadBalanceAt(accountIndex uint32) (payword.AccountID, protocol.Balance) {
-	row := s.accounts.readRow(accountIndex)
-	return row.key, s.readBalance(&row.value)
+// ReadBalancesAt calls receive with the account and the balance of each Activity.AccountIndex in
+// accountIndexes, and with its position there. receive must not call the shard.
+func (s *Shard) ReadBalancesAt(accountIndexes *paged.Array[uint32], receive func(uint32, payword.AccountID, protocol.Balance)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for position := range accountIndexes.Len() {
+		row := s.accounts.readRow(*accountIndexes.At(position))
+		receive(position, row.key, s.readBalance(&row.value))
+	}
 }

@@ -74,7 +74,8 @@ func (s *Snapshot) Hash() uint64 {
 func (s *Snapshot) Balances() iter.Seq2[payword.AccountID, protocol.Balance] {
 	return func(yield func(payword.AccountID, protocol.Balance) bool) {
 		for index := range s.accounts.rowCount {
-			if !yield(s.ReadBalanceAt(index)) {
+			row := s.accounts.readRow(index)
+			if !yield(row.key, s.readBalance(&row.value)) {
 				return
 			}
 		}

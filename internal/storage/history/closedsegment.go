@@ -5,6 +5,7 @@ import (
 	"github.com/novellastream/chunkpay/internal/ledger"
 	"github.com/novellastream/chunkpay/internal/ledger/op"
 	"github.com/novellastream/chunkpay/payword"
+	"github.com/novellastream/chunkpay/protocol"
 )
 
 // ClosedSegment is a segment that is not in a file yet.
@@ -25,18 +26,14 @@ type closedAccount struct {
 	closingTotal int64
 }
 
-// captureSegmentLocked reads the closing totals at once. Keeping the snapshot for
-// BuildRecords instead would make Apply copy most of the shard. The result takes over the totals
-// and the items, so the caller must start a new segment.
+// captureSegmentLocked reads the closing totals at once. Keeping a snapshot for BuildRecords instead would make Apply
+// copy most of the shard. The result takes over the totals and the items, so the caller must start a new segment.
 func (r *Recorder) captureSegmentLocked() *ClosedSegment {
-	snapshot := r.Ledger.Snapshot()
-	defer snapshot.Release()
 	r.totals.flush()
 	accounts := make([]closedAccount, r.totals.indexes.Len())
-	for row := range r.totals.indexes.Len() {
-		id, balance := snapshot.ReadBalanceAt(*r.totals.indexes.At(row))
+	r.Ledger.ReadBalancesAt(&r.totals.indexes, func(row uint32, id payword.AccountID, balance protocol.Balance) {
 		accounts[row] = closedAccount{id, SumBalance(balance)}
-	}
+	})
 	return &ClosedSegment{
 		Segment: r.catalog.Open, Erasures: r.catalog.Erasures, accounts: accounts, chains: r.totals.chains, items: r.items,
 		deliveries: r.deliveries.Rows, playback: r.playback.Rows,
