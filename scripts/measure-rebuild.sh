@@ -5,7 +5,7 @@
 #   scripts/measure-rebuild.sh CHUNKPAY_BINARY DIRECTORY ACCOUNT_COUNT MONTH_COUNT
 #
 # A later run in the same DIRECTORY imports only the missing months, so it can compare binaries or sizes.
-# REBUILD_COUNT is the number of rebuilds. 25 million deposits need about 30 GB of disk and 15 GB of memory.
+# REBUILD_COUNT is the number of rebuilds. 25 million deposits need about 25 GB of disk.
 set -euo pipefail
 binary=$(realpath "$1") account_count=$3 month_count=$4 host=${HOST:-127.0.0.1} rebuild_count=${REBUILD_COUNT:-1}
 mkdir -p "$2"
