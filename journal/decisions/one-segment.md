@@ -23,6 +23,29 @@ the messages of each frame. Segmentation offload was off, so that a receiver see
 The wrong guess was that a further segment costs one packet. It costs two, since its receiver acknowledges it. Large frames were therefore the largest cause, with 68 packets.
 The first column is from before the sealed login, which changed the total by less than 1: it saves a round trip, but its reply is larger.
 
+## The result
+
+The final code (c8dfde12) has no deferred releases, and lets other requests wait for the poll too. It ran beside other work, with a generator lag of at most 13 ms.
+
+| Packets for each viewer-second on `finale.json` | Before (650b82cf) | After | Goal |
+| --- | --- | --- | --- |
+| With segmentation offload, as on a default loopback | 0.257 | **0.212** | 0.20 |
+| Without it | 0.294 | **0.216** | |
+
+**The goal is missed by 6%.** Of the 216 packets, 90 are the first segments of frames, 48 the viewers' acknowledgements, 31 handshakes and 28 the gateway's acknowledgements.
+About 12 belong to the cheaters and to the verifier's balance reads. The next gains must come from fewer frames: an offer and its answer cost about 6 packets, and a request 3 or 4.
+
+| First commitment, p99, with seed 1 | 0.6 | 0.55 | 0.5 |
+| --- | --- | --- | --- |
+| `flash` | 0.56 s, and 0.29 s with seed 2 | 0.44 s | **Fails,** 136 s |
+| `zone` | 0.37 s | 0.47 s | **Fails,** 103 s |
+
+The runs at 0.5 are of an earlier build, which deferred releases and timed only the periodic frames. In `zone`, it needed about 0.33 packets on the two remaining hosts, which is their whole budget, and a third of those were handshakes.
+The other four scenarios were not run again. Five runs were discarded because the machine stalled, with a generator lag of 0.2 to 3 s.
+
+One pair of `sim` runs on `finale.json`, with 400 viewers for 200 s, had an offload of 86.2% before and 88.9% with all changes, deferred releases included. Both lacked CPU time, so that shows only that there is no large loss.
+No pairing policy has changed, and a gateway with so few viewers names no poll time.
+
 ## What each change gained
 
 | Change | Packets saved | How it was measured |
@@ -30,6 +53,7 @@ The first column is from before the sealed login, which changed the total by les
 | Packed replies | 30 | Further segments from the gateway and their acknowledgements, between two runs that both had the sealed login |
 | The short redemption | 17 | The same for the viewers' segments |
 | The poll time, for periodic frames and redemptions | 5 | A run with only that switched off |
+| The wait of other requests for the poll | 5 | The gateway's bare acknowledgements, between two builds |
 | The reset after a viewer's FIN | 3 | One packet for each exit |
 | No Gone for a release | 1.4 | 0.7 frames, each with its acknowledgement |
 | Delayed acknowledgements, also from the first segment of a handshake | 2 in handshakes, and about 3 for requests that happen to arrive just before the poll | The census by cause |
@@ -68,10 +92,10 @@ Linux delays an acknowledgement by 40 ms, and by no longer than the round trip i
 A request waits up to 120 ms for the slow lane, so its reply carries the acknowledgement only if the request arrives just before the poll.
 
 The prototype aligned the viewer's clock with the gateway's, which holds only on one machine. A browser does not know its round trip either. So the gateway reads the frame's arrival time from TCP, and tells the viewer
-how much later it should have left. Those frames then arrive within 4 ms of the target, and are answered after 24 to 36 ms.
+how much later it should have left. Those frames then mostly arrive within 4 ms of the target, and are answered after 24 to 36 ms.
 
 The guess was 15 packets, and it gave 5. A frame of two segments is acknowledged at once in any case, and a fifth of the requests were prompt by chance. **The gain needs a reply within about 20 ms of the end of the period.**
-With rounds that took 22 ms, it was nil, so a fleet with slower rounds or a busy host does not get it.
+With rounds that took 22 ms, it was almost nil, so a fleet with slower rounds or a busy host does not get it.
 
 Other requests of the slow lane now wait up to 60 ms at the viewer. A longer wait would put a request that then misses the poll above 250 ms.
 
