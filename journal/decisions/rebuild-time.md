@@ -30,6 +30,7 @@ The timeout of a binary answer applies to each MiB, because concurrent fetches w
 | 6.25 million | 0.5.0 | New | 1 | 51 | No metric | 58 |
 | 6.25 million | New | 0.5.0 | 1 | 9.7 | 9.7 | 35 |
 | 6.25 million | New | New | 3 | 2.7 to 4.2 | 4.4 to 6.1 | 11 to 13 |
+| 25 million | Before this change | The same | 1 | 181 | No metric | 279 |
 | 25 million | New | New | 5 | 8.1 to 13.9 | 12.3 to 17.0 | 49 to 51 |
 | 25 million | New, on a virtual disk | New | 2 | 13.8 to 16.4 | 13.8 to 16.4 | 55 to 60 |
 

@@ -32,8 +32,9 @@ All of this is derived data, so no snapshot or hash changed.
 | Segments and pages | 2 of its own | 2.1 ms | 22 ms | 24 ms |
 | With less allocation when a history segment closes and fills | Shared, load average 35; two runs | 1.9 to 2.1 ms | 16 to 17 ms | 21 to 25 ms |
 | Without a snapshot when a segment closes | Shared, load average 36; two runs | 2.1 to 2.2 ms | 15 to 19 ms | 22 to 24 ms |
+| **The same** | 2 of its own; two runs | 2.2 ms | 14 to 15 ms | 17.4 ms |
 
-The goal was 20 ms, and the last build was not run on cores of its own. In the run that read the thread's CPU time, no entry used more than 16 ms, and the three that took over 20 ms
+The goal was 20 ms. In the run on shared cores that read the thread's CPU time, no entry used more than 16 ms, and the three that took over 20 ms
 used at most 8 ms and waited for the rest. What remains is mostly system time: the first touch of a huge page costs 2 to 8 ms on this virtual machine, and an entry can meet several.
 
 The path of a payment did not change measurably. In three pairs of simultaneous runs on shared cores, `BenchmarkApply` of the same package took 295 to 401 ns on a leader before, and 338 to 360 ns after.
