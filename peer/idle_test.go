@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -78,4 +79,13 @@ func TestViewerWithFewSourcesKeepsASaturatedUploader(t *testing.T) {
 			testutil.RequireEqual(t, "idle timeout", source.getIdleTimeoutLocked(time.Now()), expected)
 		}
 	})
+}
+
+func TestSlowChunkIsAStallOnlyBelowTheMinimumRate(t *testing.T) {
+	const elapsed = 4 * time.Second
+	now := time.Now()
+	for size, expected := range map[int]bool{4: false, 4*minRate/8 - 1: false, 4*minRate/8 + 1: true} {
+		s := source{isReceiving: true, receivedSize: size, receivingSince: now.Add(-elapsed)}
+		testutil.RequireEqual(t, fmt.Sprintf("progress with %d bytes", size), s.isProgressing(now), expected)
+	}
 }

@@ -97,6 +97,12 @@ func (s *source) recordRefusalLocked(now time.Time) {
 	}
 }
 
+// isProgressing reports whether a chunk is arriving at minRate or faster. The first chunks on a lossy path can take
+// several seconds, and only a pair that outlasts them adds subflows.
+func (s *source) isProgressing(now time.Time) bool {
+	return s.isReceiving && now.Sub(s.receivingSince) < computeLinkTime(s.receivedSize, minRate)
+}
+
 // endIfStalledLocked frees the slot of a stalled uploader if the buffer is low, and replaces any
 // report that it has served. Only a stall that contradicts its announced capacity is a failure.
 func (s *source) endIfStalledLocked(bufferLow bool, now time.Time) (isEnded bool) {
@@ -105,7 +111,8 @@ func (s *source) endIfStalledLocked(bufferLow bool, now time.Time) (isEnded bool
 		result, s.refusalRun = protocol.PairUnused, refusalRun{}
 	}
 	threshold := now.Add(-s.peer.policy.MaxQueueDelay - stallMargin - s.contendedTime)
-	holdsRequest := len(s.requests) > 0 && s.requests[0].sentAt.Before(threshold) && s.deliveredAt.Before(threshold)
+	holdsRequest := len(s.requests) > 0 && s.requests[0].sentAt.Before(threshold) && s.deliveredAt.Before(threshold) &&
+		!s.isProgressing(now)
 	refusesRequests := s.refusalRun.count >= minStallRefusalCount && s.refusalRun.startedAt.Before(threshold)
 	// An honest uploader stalls too while its uplink or CPU is busy. If it has served and is the only one, ending its
 	// pair frees no slot that another could use, and would exclude it for minutes.

@@ -77,6 +77,9 @@ type source struct {
 	isStalled bool
 	// isReceiving is true from the first piece of a chunk until its payment.
 	isReceiving bool
+	// While isReceiving, receivedSize bytes of the chunk have arrived, the first at receivingSince.
+	receivedSize   int
+	receivingSince time.Time
 	// finished is set by the uploader's Goodbye.
 	finished bool
 	// isSettled is set by the uploader's Settled, which confirms every commitment and token.

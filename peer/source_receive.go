@@ -220,6 +220,10 @@ func (s *source) recordPiece(size int) {
 	s.peer.mutex.Lock()
 	defer s.peer.mutex.Unlock()
 	now := time.Now()
+	if !s.isReceiving {
+		s.receivedSize, s.receivingSince = 0, now
+	}
+	s.receivedSize += size
 	s.pieceAt, s.heardAt, s.isReceiving = now, now, true
 	s.peer.origin.bandwidth.recordPeerBytes(size, now)
 }
