@@ -37,10 +37,10 @@ About 12 belong to the cheaters and to the verifier's balance reads. The next ga
 
 | First commitment, p99, with seed 1 | 0.6 | 0.55 | 0.5 |
 | --- | --- | --- | --- |
-| `flash` | 0.56 s, and 0.29 s with seed 2 | 0.44 s | **Fails,** 136 s |
-| `zone` | 0.37 s | 0.47 s | **Fails,** 103 s |
+| `flash` | 0.56 s, and 0.29 s with seed 2 | 0.44 s | **Fails,** 143 s |
+| `zone` | 0.37 s | 0.47 s | **Fails,** 121 s |
 
-The runs at 0.5 are of an earlier build, which deferred releases and timed only the periodic frames. In `zone`, it needed about 0.33 packets on the two remaining hosts, which is their whole budget, and a third of those were handshakes.
+An earlier build, which deferred releases and timed only the periodic frames, failed at 0.5 too. In `zone`, it needed about 0.33 packets on the two remaining hosts, which is their whole budget, and a third of those were handshakes.
 The other four scenarios were not run again. Five runs were discarded because the machine stalled, with a generator lag of 0.2 to 3 s.
 
 One pair of `sim` runs on `finale.json`, with 400 viewers for 200 s, had an offload of 86.2% before and 88.9% with all changes, deferred releases included. Both lacked CPU time, so that shows only that there is no large loss.
