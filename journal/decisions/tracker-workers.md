@@ -23,7 +23,7 @@ What one connection does not isolate is a lost packet, which delays both.
 ## Workers
 
 A goroutine for each gateway would put up to 730 runnable goroutines ahead of the ledger's, since Go's scheduler has no priorities. So a pool of at most three quarters of the threads
-gives each session a turn of 64 items, and yields between turns. The pool follows the broker's changing thread count, and has no goroutine while idle.
+gives each session a turn of 64 items. The pool follows the broker's changing thread count, and has no goroutine while idle.
 One worker has a session at a time, so replies keep their order and the protocol is unchanged. A turn first prefetches its members and their accounts.
 
 A queue needs back-pressure. Credits would add an acknowledgement to steady traffic, so the tracker instead sends one item when a gateway's items have waited for 20 ms, and another when they no longer do.
@@ -54,3 +54,17 @@ So routes still cost about 1.4 times a search of 0.5.0 in these runs, on quiet c
 
 The figure of 217 MiB in [trackers](trackers.md) is not comparable with today's 586. With the present driver, the brokers of 0.5.0 use 1,051 to 1,218 MiB together at 500,000 viewers, since each joiner leaves an account behind for 10 minutes.
 The new ones use 1,123 to 1,268. About 50 of that is there before the first viewer, and a viewer that a split has moved also leaves its account behind.
+
+## Result
+
+The first runs of `BenchmarkPremiere`, alternately with 0.5.0, missed: the median search took 540 to 610 ms and 20 to 42% of replies were short, against a median of 3.0 to 3.4 s for 0.5.0.
+The guesses were a convoy on the partitions' mutexes, and the garbage collector. Both were wrong. A dump showed 145 waiting sessions and one worker:
+workers started only when a session began to wait, and under overload all wait already, so a pool that began on a broker with one thread never grew.
+It now also grows after each turn. The same profile showed the yield after each turn contending for the scheduler's lock, so a worker now yields only on a broker with one thread.
+
+The driver changed at the same time. It had gone from no load to 150,000 joins a second at once, and now takes 6 s. **A step from idle was not measured again,** and a broker needs about 400 ms to add its threads.
+
+With both changes, three runs answered 150,000 joins a second with a p99 of 66 to 89 ms; [the manual](../../docs/trackers.md#measurements) has them. The gains of the workers, the partitions and the pacing were not measured apart.
+
+Five times the finale on 12 brokers against 3 has no result at a useful size: one pair of runs with 50,000 viewers exceeded the 125 s that it was given.
+With 4,000 viewers on a busy host, 12 brokers used 0.41 cores and 3 used 0.11, and the two gateway processes 0.050 and 0.045. One link for each host was not built, since that supports no decision.
