@@ -122,5 +122,5 @@ test_web() {
 }
 
 test_overload() {
-	scripts/test-overload.sh -run TestShortCongestion
+	scripts/test-overload.sh -run TestShort
 }

@@ -20,6 +20,9 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [Billing states what the ledger cannot know](decisions/billing-states-the-total.md)
 - [A time in the name of a client's session](decisions/dated-session-names.md)
 - [A later quote corrects the refusal of a purchase that never left](decisions/refused-purchase.md)
+- [Staff access, audit records and the reasons of freezes](decisions/staff-access.md)
+- [Why was I not paid?](decisions/trace.md)
+- [Batches, their reversal and limits on issued credit](decisions/issued-credit.md)
 
 ## The ledger and brokers
 
@@ -35,6 +38,7 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [Settings in every shard](decisions/settings-in-every-shard.md)
 - [What ledger version 5 costs](decisions/cost-of-version-5.md)
 - [Billing behind an interface of the ledger](decisions/billing-behind-hooks.md)
+- [Tables that grow without a stall](decisions/table-growth.md)
 
 ## Replication
 
@@ -45,6 +49,7 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [When a replica counts as rebuilt](decisions/replica-files.md)
 - [A broker that is short of CPU hands over](decisions/short-of-cpu.md)
 - [Zones and leader zones](decisions/zones.md)
+- [The time of a rebuild](decisions/rebuild-time.md)
 
 ## History, backup and restore
 
@@ -59,6 +64,7 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [Writer IDs show whether one state descends from another](decisions/writer-ids.md)
 - [One way to discard history](decisions/one-way-to-discard-history.md)
 - [An off-site mirror of checkpoints and tails](decisions/off-site-backup.md)
+- [One stream of events](decisions/event-stream.md)
 
 ## Gateways
 
@@ -78,6 +84,7 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [Logins expire by the brokers' time alone](decisions/login-time.md)
 - [Dropping SYNs without a capability](decisions/syn-filter-without-capabilities.md)
 - [Admitting connections at a rate](decisions/admission-by-rate.md)
+- [Which of the gateway's overload controllers remain](decisions/gateway-controllers.md)
 
 ## Joins and frames
 
@@ -92,6 +99,10 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [Room for new fields in messages](decisions/message-extensions.md)
 - [Which of the client's overload controllers remain](decisions/client-controllers.md)
 - [Spreading the work that nobody waits for](decisions/spreading-bursts.md)
+- [A login that is sealed into the upgrade request](decisions/sealed-login.md)
+- [One segment for each frame](decisions/one-segment.md)
+- [Rounds that a join starts](decisions/rounds-that-a-join-starts.md)
+- [Fewer chains that never pay](decisions/unused-chains.md)
 
 ## Trackers and swarms
 
@@ -114,6 +125,9 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [Pairs, chains and the cache across a change of title](decisions/pairs-across-titles.md)
 - [STUN in the product, and what it costs](decisions/stun.md)
 - [A rate controller that sees only its own uplink](decisions/uplink-delay.md)
+- [Splitting a large swarm](decisions/split-swarms.md)
+- [The tracker's workers](decisions/tracker-workers.md)
+- [Where the upload of `internet.json` idles](decisions/idle-upload.md)
 
 ## Titles, players and apps
 
@@ -134,6 +148,7 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [A bandwidth estimate that stays current](decisions/bandwidth-estimate.md)
 - [A buffer floor and a longer read-ahead](decisions/buffer-floor.md)
 - [A monthly upload limit](decisions/monthly-upload-limit.md)
+- [Playback reports by rollout group](decisions/playback-reports.md)
 
 ## Security
 
@@ -178,15 +193,8 @@ the [manual](../README.md#manual) describes the present. List each new entry her
 - [The swarm and the ledger at release 0.3.0, against 0.2.0](decisions/release-0.3-figures.md)
 - [Measuring bursts, and their baselines](decisions/burst-baselines.md)
 - [A packet-level model of the Internet for `sim`](decisions/internet-model.md)
-- [Staff access, audit records and the reasons of freezes](decisions/staff-access.md)
-- [One stream of events](decisions/event-stream.md)
-- [Playback reports by rollout group](decisions/playback-reports.md)
-- [A login that is sealed into the upgrade request](decisions/sealed-login.md)
-- [Splitting a large swarm](decisions/split-swarms.md)
-- [Why was I not paid?](decisions/trace.md)
-- [The tracker's workers](decisions/tracker-workers.md)
-- [Batches, their reversal and limits on issued credit](decisions/issued-credit.md)
-- [Tables that grow without a stall](decisions/table-growth.md)
+- [The overload scenarios of release 0.5.0](decisions/overload-figures-0.5.md)
+- [The profile of 0.6.0, and what regressed](decisions/profile-of-0.6.md)
 
 ## Bugs
 
