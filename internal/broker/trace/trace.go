@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// The rings take 64 MiB and 16 MiB once they are full. Refusals have their own, so that they outlast a busy hour.
-	chainRecordCount, refusalRecordCount = 1 << 20, 1 << 18
+	// The rings take 16 MiB each once they are full. Refusals have their own, so that they outlast a busy hour.
+	chainRecordCount, refusalRecordCount = 1 << 18, 1 << 18
 	// maxFoundCount is the most records that one ring returns for an account.
 	maxFoundCount = 2000
 )
