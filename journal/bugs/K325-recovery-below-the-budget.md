@@ -28,14 +28,18 @@ A log of each frame with the age of its series showed that any successful reply 
 So each viewer repeated its prompt retries whenever it renewed its ticket. `TestTicketRenewalDoesNotRestartTheRetriesOfAnOutage` counts 121 to 140 frames in an hour, against 275 to 309 before.
 The test of `test/payments` has no tickets, which is why it never showed this. In the last minutes of an outage of 7 minutes, retries fell from about 700 to 455 frames a second, and packets from 0.7 to 0.5 for each viewer-second.
 
-**That did not shorten the recovery.** The times are from the brokers' return until 97% of the payments are made and first commitments take at most 1 s, at a budget of 0.75.
+**The recovery became slower, and misses its goal of 90 s.** The times are from the brokers' return until 97% of the payments are made and first commitments take at most 1 s, at a budget of 0.75.
 
 | Client | Seed 1 | Seed 2 | Seed 3 |
 | --- | --- | --- | --- |
-| Before | 80 s | Not run | Not run |
-| After | Not run | Over 120 s, with a generator lag of 0.4 s | Not run |
+| Before | 80 s | 115 s | Not run |
+| After | Over 125 s | Over 120 s | Over 125 s |
+
+The last three runs ended with 96% of the payments. The p99 of the generator's lag was 11 and 89 ms before, and 50, 410 and 37 ms after. No run had a violation or a pending redemption.
+The likely reason is that the needless retries had kept the hosts congested, so that admission was limited and TCP had longer timeouts when the brokers returned. That was not traced.
 
 Two bursts remain, and each fills the budget.
 
 - About 40 s into the outage, every viewer dials another host within one period, to learn whether that one reaches the ledger. Its gateway already knows that (`isOutageShared`), but the protocol has no field for it.
-- At the return, each viewer pairs as soon as its retry succeeds. Retries wait for 14 to 55 s, so they arrive at 1/34 of the audience a second at first. The pairs of 9,200 viewers need about 50 s of the spare budget, so that rate forms a queue.
+- At the return, each viewer pairs as soon as its retry succeeds. Retries wait for 14 to 55 s, so they arrive at 1/34 of the audience a second at first. The pairs of 9,200 viewers need about 50 s of the spare budget, so that rate forms a queue, in which the next 50 s form few pairs.
+  Spreading the first pairs after a long outage evenly over about 65 s should avoid it, and was not built.
