@@ -3,7 +3,7 @@
 ## Problem
 
 `sim internet.json --scale 0.001` had an offload of 37.7% for a goal of 45%, and kept 46.8% of peer bytes within one ISP for a goal of 50%. `internet-hard.json` had 27.5% for a goal of 40%.
-Nobody knew which policy lost what. **Both goals for the offload are still missed.**
+Nobody knew which policy lost what. **All three goals are still missed.**
 
 ## Method
 
@@ -54,6 +54,24 @@ In the dense audience, keeping pairs and adding subflows raised the share within
 
 [An earlier attempt](upcoming-ranges.md) found no gain in upcoming ranges. It had ideal links and one rendition, and needed a flag in the protocol. This one needs none, because the pair forms at once and the uploader's `Status` has the range.
 
+## Results of `sim`
+
+Each row is one run at scale 0.001 on 8 virtual AMD EPYC cores. None had a violation or a rebuffering of 0.01%, and honest uploaders were paid for at least 99.95% of their chunks.
+
+| Run | Offload | Peer share | Within one ISP | Waste | Steady frames per viewer-second |
+| --- | --- | --- | --- | --- | --- |
+| `internet.json`, 900 s, before (befa8660, 10 cores) | 37.7% | 42.3% | 46.8% | 4.1% | 0.078 |
+| `internet.json`, 900 s, 5588d08c | **40.7%** | 44.7% | 48.9% | 4.1% | **0.082** |
+| Its seconds 60 to 330, with all frames | 36.7% | 41.6% | 51.1% | | 0.0775 |
+| The same seconds, with the rule for slow chunks | 37.4% | 42.1% | 51.3% | | 0.0760 |
+| `internet-hard.json`, cut to 450 s, with that rule | 27.7% | 32.5% | 41.5% | 4.2% | 0.070 |
+
+**The frames rose, although both virtual drivers predicted a fall.** Replacements and their answers are 64% of them. The fluid driver has no stalls and ample balances, and has only 0.048.
+The earlier run was short of CPU at times, and the two commits also differ by other work, so not all of either difference is due to these changes.
+
+The rule for slow chunks followed that run: a chunk that arrives at 250 kbit/s is no stall. In the dense audience, nearly all stalls were the first chunks of honest pairs.
+The rule cut the frames there by 7%, and the offload by 0.5 points over eight seeds. In `sim` it cut replacements by 8% and lost no offload, so it was kept.
+
 ## What failed
 
 | Variant | Result |
@@ -69,7 +87,6 @@ In the dense audience, keeping pairs and adding subflows raised the share within
 | The rate returns to 98% of the proven one, and forgets more slowly | Busy links carried 3% more, with 10 ms more queue and three times the stalled pairs. The offload did not rise |
 | Pieces that fill whole packets | 3% fewer bytes on links of 3 Mbit/s, which is about 0.15 points |
 | A path counts only after an echo without a queue | The mean queue fell by about 1 ms |
-| A chunk that arrives at 250 kbit/s is no stall | Most stalls are the slow first chunks of honest pairs. Without them there were 7% fewer frames, but 0.5 points less offload over eight seeds, perhaps because a stall also starts a search |
 
 ## Small swarms
 
@@ -82,3 +99,4 @@ In the dense audience, keeping pairs and adding subflows raised the share within
 - Seeding needs 5 minutes to reach its level, in which the offload is up to 7 points lower. A run of 900 s pays about 1.7 points for that, and a steady audience would not.
 - A seeder has at most half of a cache of 256 MiB, which is too short a range to fill 50 Mbit/s in most swarms.
 - With two downloaders that forge timestamps, the added delay exceeded 160 ms in 7 of 236 runs of `test/uplink`, with and without the new limits on subflows. Its cause was not found.
+- One downloader with 12 Mbit/s settles at 3.5 or 4.6 of its 5 Mbit/s in about 4% of the runs of `test/uplink`, before and after these changes. Its pair stays up, and the cause was not found.
