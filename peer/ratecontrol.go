@@ -4,13 +4,14 @@ import (
 	"cmp"
 	"math"
 	"time"
+
+	"github.com/novellastream/chunkpay/internal/viewer/timing"
 )
 
 const (
-	// targetDelay is the queueing delay above which the rate is cut.
-	targetDelay = 15 * time.Millisecond
+	targetDelay = timing.TargetQueueDelay
 	// The rates are in bit/s.
-	initialRate, minRate = 2e6, 250e3
+	initialRate, minRate = 2e6, timing.MinUploadRate
 	// assumedCapacity is that of a link which has not met a queue yet.
 	assumedCapacity = 5e6
 	// limitLifetime exceeds the usual time between two queues on a saturated link.

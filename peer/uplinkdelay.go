@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/novellastream/chunkpay/internal/viewer/timing"
 	"github.com/novellastream/chunkpay/payword"
 )
 
@@ -15,7 +16,7 @@ const (
 	// A path's lowest round trip includes a queue that stood since the pair began, and whatever the
 	// remote viewer added to its echoes. So it counts as free of queueing only up to baselineMargin
 	// above that of the nearest path, and up to maxBaseline.
-	baselineMargin, maxBaseline = 40 * time.Millisecond, 160 * time.Millisecond
+	baselineMargin, maxBaseline = 40 * time.Millisecond, timing.MaxPathBaseline
 	// maxReturnDelay is the most that timestamps can subtract from a round trip.
 	maxReturnDelay = 60 * time.Millisecond
 	// silenceTimeout is the time without an echo after which the wait itself is a sample.

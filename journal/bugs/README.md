@@ -319,3 +319,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 - [K401: the manual's procedure for a corrected file credits a repeated row twice](K401-corrected-file-credits-twice.md)
 - [K402: the kill switch has no audit record](K402-order-without-audit-record.md)
 - [K403: an operator's name can add lines to `batch list`](K403-operator-in-the-batch-list.md)
+- [K410: `estimate` ignores the minimum rate of an uploader whose paths are all long](K410-estimate-ignores-long-paths.md)

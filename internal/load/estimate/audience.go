@@ -5,6 +5,7 @@ import (
 
 	"github.com/novellastream/chunkpay/internal/load/network/internet"
 	"github.com/novellastream/chunkpay/internal/load/workload"
+	"github.com/novellastream/chunkpay/internal/viewer/timing"
 )
 
 const (
@@ -16,6 +17,10 @@ const (
 	uplinkEfficiency = 0.8
 	// subflowGain is the rate of a pair with all its subflows, in units of one connection's.
 	subflowGain = 2.7
+	// maxClearRoundTrip is the longest round trip in which the rate controller sees no queue.
+	maxClearRoundTrip = timing.MaxPathBaseline + timing.TargetQueueDelay
+	// probedPathCount is assumed for an uploader's downloaders, standby pairs and own uploaders together.
+	probedPathCount = 8
 )
 
 // audience is the viewers of one rendition. A swarm has the viewers of one title and one rendition.
@@ -62,8 +67,23 @@ func (m *model) computeCapacity(class workload.UploadClass, profile *internet.Pr
 	}
 	if m.workload.Network != nil {
 		mbps *= uplinkEfficiency
+		if !m.hasClearPath(profile) {
+			mbps = min(mbps, timing.MinUploadRate/1e6)
+		}
 	}
 	return mbps / m.audience.mbps
+}
+
+// hasClearPath draws the paths of uploader. If all exceed maxClearRoundTrip, its rate controller
+// takes them for a queue of the uplink, and stays at timing.MinUploadRate.
+func (m *model) hasClearPath(uploader *internet.Profile) bool {
+	for range probedPathCount {
+		remote := m.audience.profiles[m.pathRandom.IntN(len(m.audience.profiles))]
+		if internet.ComputeRoundTrip(m.workload.Network, *uploader, remote) <= maxClearRoundTrip {
+			return true
+		}
+	}
+	return false
 }
 
 // drawPairRate returns the streams that a pair can carry, which is 0 if it cannot connect.

@@ -19,16 +19,18 @@ func TestOffloadOnANetworkIsNearThatOfSim(t *testing.T) {
 	}
 }
 
+// computePeerShare returns that of one swarm with one rendition and one access class, after modify.
+func computePeerShare(modify func(*workload.Workload)) float64 {
+	source := loadScaled("internet")
+	source.Catalog.TitleCount, source.Viewers.InitialCount = 1, 200
+	source.Renditions = []workload.Rendition{{Fraction: 1, Mbps: 4, DownloadMbps: 50}}
+	source.Network.AccessClasses = []workload.AccessClass{{Fraction: 1, Access: workload.Access{RoundTrip: 14}}}
+	modify(source)
+	_, peerShare := computeShares(source, Options{})
+	return peerShare
+}
+
 func TestNetworkAndRenditionsLimitThePeerShare(t *testing.T) {
-	computePeerShare := func(modify func(*workload.Workload)) float64 {
-		source := loadScaled("internet")
-		source.Catalog.TitleCount, source.Viewers.InitialCount = 1, 200
-		source.Renditions = []workload.Rendition{{Fraction: 1, Mbps: 4, DownloadMbps: 50}}
-		source.Network.AccessClasses = []workload.AccessClass{{Fraction: 1, Access: workload.Access{RoundTrip: 14}}}
-		modify(source)
-		_, peerShare := computeShares(source, Options{})
-		return peerShare
-	}
 	baseline := computePeerShare(func(*workload.Workload) {})
 	for name, modify := range map[string]func(*workload.Workload){
 		"heavy loss":     func(w *workload.Workload) { w.Network.AccessClasses[0].LossFraction = 0.05 },
@@ -43,16 +45,41 @@ func TestNetworkAndRenditionsLimitThePeerShare(t *testing.T) {
 		}
 	}
 	// Subflows and further uploaders make up for a usual loss on a short path, but not on a long one.
+	// With access links of 45 ms, the longest path has 170 ms, which is within maxClearRoundTrip.
 	computeCost := func(access workload.Access) float64 {
 		return baseline - computePeerShare(func(w *workload.Workload) { w.Network.AccessClasses[0].Access = access })
 	}
 	for access, expected := range map[workload.Access]struct{ minCost, maxCost float64 }{
 		{RoundTrip: 14, LossFraction: 0.002}:  {-0.01, 0.05},
-		{RoundTrip: 150}:                      {-0.01, 0.01},
+		{RoundTrip: 45}:                       {-0.01, 0.01},
+		{RoundTrip: 14, LossFraction: 0.01}:   {-0.01, 0.05},
+		{RoundTrip: 45, LossFraction: 0.01}:   {0.05, 1},
 		{RoundTrip: 150, LossFraction: 0.002}: {0.05, 1},
 	} {
 		if cost := computeCost(access); cost < expected.minCost || cost > expected.maxCost {
 			t.Errorf("access %+v costs %.3f of peer share, expected %+v", access, cost, expected)
+		}
+	}
+}
+
+// With round trips of 150 ms on each access link and a loss of 0.2%, sim has a peer share of 0.9%.
+func TestUploadersWithOnlyLongPathsStayAtTheMinimumRate(t *testing.T) {
+	baseline := computePeerShare(func(*workload.Workload) {})
+	for _, testCase := range []struct {
+		access             workload.Access
+		minShare, maxShare float64
+	}{
+		{workload.Access{RoundTrip: 87}, baseline - 0.01, baseline + 0.01},
+		{workload.Access{RoundTrip: 88}, 0.005, 0.04},
+		{workload.Access{RoundTrip: 150, LossFraction: 0.002}, 0.005, 0.04},
+	} {
+		peerShare := computePeerShare(func(w *workload.Workload) {
+			// A path then has twice the round trip of the access class.
+			w.Network.CoreRoundTrips = workload.Network{}.CoreRoundTrips
+			w.Network.AccessClasses[0].Access = testCase.access
+		})
+		if peerShare < testCase.minShare || peerShare > testCase.maxShare {
+			t.Errorf("the peer share is %.3f, expected %+v", peerShare, testCase)
 		}
 	}
 }

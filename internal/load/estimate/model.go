@@ -63,6 +63,8 @@ type model struct {
 	Options
 	workload *workload.Workload
 	random   *rand.Rand
+	// pathRandom is separate, so that a change of the round trips leaves the snapshots the same.
+	pathRandom *rand.Rand
 	// audience is that of the swarms being sampled.
 	audience audience
 	// exitRate is per viewer and second, and meanRun the mean play time between seeks and switches.
@@ -73,6 +75,7 @@ type model struct {
 // and that peers do.
 func computeShares(source *workload.Workload, options Options) (offload, peerShare float64) {
 	m := &model{Options: options, workload: source, random: rand.New(rand.NewPCG(uint64(source.Seed), 0))}
+	m.pathRandom = rand.New(rand.NewPCG(uint64(source.Seed), 1))
 	m.exitRate = float64(1/source.Viewers.MeanSession + 1/source.Catalog.TitleDuration)
 	m.meanRun = 1 / (m.exitRate + (source.Viewers.SeeksPerHour+source.Viewers.SwitchesPerHour)/3600)
 
