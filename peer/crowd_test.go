@@ -32,3 +32,24 @@ func TestCrowdPairsWithOneIdleUploader(t *testing.T) {
 		})
 	}
 }
+
+// PeerBytes counts whole chunks, and three of them take 3 s at the uploader's initial rate. The rest of maxDelay
+// bounds the search and the pairing.
+func TestThreeJoinersGetTheirFirstPeerByteSoon(t *testing.T) {
+	const maxDelay = 6 * time.Second
+	runSwarm(t, func(t *testing.T, s *swarm) {
+		s.startUploader("uploader", testChunkCount, Config{Uplink: new(Uplink)})
+		var joiners []*viewer
+		for index := range 3 {
+			joiner := s.startViewer(fmt.Sprint("joiner", index), newDefaultConfig())
+			joiner.startPlayback(synthetic.ChunkDuration)
+			joiners = append(joiners, joiner)
+		}
+		time.Sleep(maxDelay)
+		for _, joiner := range joiners {
+			if joiner.Statistics().PeerBytes == 0 {
+				t.Errorf("%s has no byte from the uploader after %v", joiner.name, maxDelay)
+			}
+		}
+	})
+}
