@@ -72,8 +72,9 @@ test_allocations() {
 	run_go_test ./internal/ledger -run TestApplyDoesNotAllocate
 }
 
-# More seeds than the fixed set.
+# More seeds than the fixed set, and the ledger's second set of sequences, which skips itself under the race detector.
 simulate_seeds() {
+	run_go_test ./internal/ledger -run TestShardsMatchTheModelWithoutAddedSteps
 	run_go_test ./test/simulation -run TestSeeds -seeds 5000
 }
 

@@ -143,7 +143,7 @@ func TestAbandonedChainTakesAtMost32Bytes(t *testing.T) {
 }
 
 func TestApplyDoesNotAllocate(t *testing.T) {
-	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if isRaceDetectorEnabled() {
 		t.Skip("the race detector makes a sync.Pool drop items at random")
 	}
 	d := newFundedDevice(t, payword.Cash, 1e9)
@@ -261,4 +261,9 @@ func BenchmarkConflictsWithSurvivor(b *testing.B) {
 	for chains := g.openChains[1]; b.Loop(); {
 		g.shards[1].ConflictsWithSurvivor(&chains[g.random.IntN(len(chains))])
 	}
+}
+
+func isRaceDetectorEnabled() bool {
+	info, _ := debug.ReadBuildInfo()
+	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }

@@ -48,7 +48,7 @@ func (m *batchModel) addSpill(shard uint16, event *Event) {
 
 // sendDeposit is sendWrite for operation, which has the fields of deposit. It may send it as a row of the open batch.
 func (s *simulation) sendDeposit(operation op.Operation, deposit op.DepositInBatch) Result {
-	if !s.isSupported(deposit.Account, &deposit) || s.random.IntN(2) == 0 {
+	if s.isSkipped(deposit.Definition()) || !s.isSupported(deposit.Account, &deposit) || s.random.IntN(2) == 0 {
 		return s.sendWrite(operation)
 	}
 	deposit.Batch = s.batches.open.id

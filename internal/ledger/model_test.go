@@ -75,6 +75,8 @@ type simulation struct {
 	earlierReport []Report
 	finance       financeModel
 	batches       batchModel
+	// skipsAddedSteps omits the steps and the random draws of addedOperations.
+	skipsAddedSteps bool
 	// acknowledged has each operation that has returned protocol.CodeOK.
 	acknowledged map[*op.Definition]bool
 }
@@ -149,6 +151,17 @@ type weightedStep struct {
 	run    func()
 }
 
+// addedOperations got their steps after the regression seeds were found. Any new step or draw changes the sequence of
+// every seed, and a reversed deposit loosens the lower bound of finishReclaims, so each seed also runs without them.
+var addedOperations = []string{
+	"deposit_in_batch", "close_batch", "reverse_deposit", "set_issuance_limits", "lend_quota", "receive_quota",
+	"report_playback",
+}
+
+func (s *simulation) isSkipped(definition *op.Definition) bool {
+	return s.skipsAddedSteps && slices.Contains(addedOperations, definition.Name)
+}
+
 // listSteps returns each step as often as its weight says. Every operation needs a step here.
 func (s *simulation) listSteps() (steps []func()) {
 	stepsByOperation := map[string]weightedStep{
@@ -178,7 +191,9 @@ func (s *simulation) listSteps() (steps []func()) {
 		if !found {
 			s.t.Fatalf("operation %s has no step in the model", definition.Name)
 		}
-		weighted = append(weighted, step)
+		if !s.isSkipped(definition) {
+			weighted = append(weighted, step)
+		}
 	}
 	for _, step := range weighted {
 		steps = append(steps, slices.Repeat([]func(){step.run}, step.weight)...)
@@ -197,7 +212,7 @@ func (s *simulation) runSteps(stepCount int) {
 func (s *simulation) listUnacknowledged() (names []string) {
 	for definition := range op.ListDefinitions() {
 		needsOtherShard := slices.Contains([]string{"deliver", "acknowledge", "lend_quota"}, definition.Name)
-		if !s.acknowledged[definition] && (len(s.shards) > 1 || !needsOtherShard) {
+		if !s.acknowledged[definition] && !s.isSkipped(definition) && (len(s.shards) > 1 || !needsOtherShard) {
 			names = append(names, definition.Name)
 		}
 	}
@@ -206,23 +221,42 @@ func (s *simulation) listUnacknowledged() (names []string) {
 
 func TestShardsMatchTheModel(t *testing.T) {
 	for seed := range *seedCount {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			t.Parallel()
-			runModel(t, seed)
-		})
+		startModelRun(t, seed, false)
 	}
 }
 
-// Both seeds have a chargeback of a deposit from before version 4 that follows another chargeback.
+// Without addedOperations, both seeds have a chargeback of a deposit from before version 4 that follows another one.
+var regressionSeeds = []uint64{878, 894}
+
 func TestShardsMatchTheModelWithRegressionSeeds(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{878, 894} {
-		runModel(t, seed)
+	for _, seed := range regressionSeeds {
+		startModelRun(t, seed, false)
 	}
 }
 
-func runModel(t *testing.T, seed uint64) {
-	s := newSimulation(t, seed)
+func TestShardsMatchTheModelWithoutAddedSteps(t *testing.T) {
+	if isRaceDetectorEnabled() {
+		t.Skip("the model has one goroutine, and the race detector makes it over ten times slower")
+	}
+	for _, seed := range regressionSeeds {
+		startModelRun(t, seed, true)
+	}
+	for seed := range *seedCount {
+		startModelRun(t, seed, true)
+	}
+}
+
+func startModelRun(t *testing.T, seed uint64, skipsAddedSteps bool) {
+	t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+		t.Parallel()
+		s := newSimulation(t, seed)
+		s.skipsAddedSteps = skipsAddedSteps
+		runModel(t, s)
+	})
+}
+
+func runModel(t *testing.T, s *simulation) {
 	s.runSteps(s.random.IntN(2000))
 	s.upgradeShards()
 	for round := 0; round < 5 || len(s.listUnacknowledged()) > 0; round++ {
