@@ -19,6 +19,8 @@ const (
 	tickInterval = 5 * time.Millisecond
 	// readsPerSecond is the rate of each gateway's balance reads.
 	readsPerSecond = 20
+	// searchRetryDelay is the wait before a search that an overloaded tracker has refused is repeated.
+	searchRetryDelay = 100 * time.Millisecond
 )
 
 var signalPayload = make([]byte, signalSize)
@@ -29,6 +31,14 @@ type load struct {
 	// The audience arrives in the first two thirds of warmUp, and the rate of joins rises from 0 in the last third.
 	// It then holds for duration.
 	warmUp, duration time.Duration
+	// repeatsSearches makes viewers repeat a search that an overloaded tracker refuses. Otherwise it is a short reply.
+	repeatsSearches bool
+}
+
+// search is the context of a request. It has the policy, since the viewer may be replaced before the reply.
+type search struct {
+	dueAt  time.Duration
+	policy protocol.NetworkPolicy
 }
 
 // timing is one answered request.
@@ -120,20 +130,33 @@ func (d *driver) startJoin(dueAt time.Duration) {
 	v := d.setViewer(d.random.IntN(len(d.viewers)), drawViewer(d.random, 0, d.viewerCount), d.random)
 	d.sentSearchCount++
 	v.Unlisted = true
-	d.sendSearch(trackerclient.Request{Peer: v.peer, IsUrgent: true, Context: dueAt})
-	d.client.LeaveTracker(&v.Membership, v.peer)
+	d.searchAndLeave(trackerclient.Request{Peer: v.peer, IsUrgent: true, Context: search{dueAt, v.Locality.Policy}})
+}
+
+func (d *driver) searchAndLeave(request trackerclient.Request) {
+	d.sendSearch(request)
+	if v := d.findViewer(request.Peer); v != nil {
+		d.client.LeaveTracker(&v.Membership, v.peer)
+	}
 }
 
 func (d *driver) finishJoin(request trackerclient.Request, reply protocol.RawMessage) {
-	dueAt := request.Context.(time.Duration)
-	d.searches = append(d.searches, timing{dueAt: dueAt, latency: time.Since(d.warmUpEnd) - dueAt})
 	d.peers.Candidates = d.peers.Candidates[:0]
-	if reply.Decode(&d.peers) == nil && dueAt >= 0 {
+	refusal := reply.Decode(&d.peers)
+	if d.repeatsSearches && refusal != nil && refusal.Reason == protocol.CodeOverloaded {
+		d.Schedule(searchRetryDelay, func() { d.searchAndLeave(request) })
+		return
+	}
+	sent := request.Context.(search)
+	d.searches = append(d.searches, timing{dueAt: sent.dueAt, latency: time.Since(d.warmUpEnd) - sent.dueAt})
+	if refusal == nil && sent.dueAt >= 0 {
 		d.joinCount++
 	}
 	v, offered := d.findViewer(request.Peer), selectOffered(&d.peers)
+	// sendSearch itself refuses to repeat the search of a viewer that has left.
+	isRefusedLocally := v == nil && refusal != nil && refusal.Reason == protocol.CodeUnavailable
 	// In a small audience, the confined network may have too few uploaders.
-	if len(offered) < offersPerJoin && v != nil && v.Locality.Policy != protocol.PolicyRequire {
+	if len(offered) < offersPerJoin && !isRefusedLocally && sent.policy != protocol.PolicyRequire {
 		d.shortReplyCount++
 	}
 	for _, candidate := range offered {

@@ -116,9 +116,19 @@ func (r *run) measureBrokers() (cpuSeconds, residentMiB float64) {
 }
 
 func TestEveryJoinFindsUploadersThatAnswer(t *testing.T) {
-	r := startRun(t, load{gatewayCount: 4, viewerCount: 8000, joinsPerSecond: 500, warmUp: 1500 * time.Millisecond, duration: time.Second})
+	r := startRun(t, load{
+		gatewayCount: 4, viewerCount: 8000, joinsPerSecond: 500, warmUp: 1500 * time.Millisecond, duration: time.Second,
+		repeatsSearches: true,
+	})
 	r.finish(t)
 	r.waitForDrivers(t, "every offer has an answer", func(d *driver) bool { return d.answerCount+d.goneCount >= d.offerCount })
+	for _, d := range r.drivers {
+		d.update(func() {
+			if d.answerCount != d.offerCount {
+				t.Errorf("gateway %d has %d answers, expected one for each of %d offers", d.route, d.answerCount, d.offerCount)
+			}
+		})
+	}
 	sum := sumTallies(r.drivers)
 	if lostCount := r.countLostTrackers(0); len(sum.searches) == 0 || sum.shortReplyCount+sum.goneCount+lostCount > 0 {
 		t.Errorf("%d joins had %d replies with too few holders, %d undelivered signals and %d lost trackers, expected none",
