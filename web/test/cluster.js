@@ -124,14 +124,14 @@ export class Cluster {
     await Promise.all(accounts.map((account) => this.run("deposit", account, ALLOWANCE, "--class", "allowance")));
   }
 
-  /** Returns the sum of a metric over gateways, by default all. */
+  /** Returns the sum of a metric over gateways, by default all, or undefined if none exports that series. */
   async readGatewayMetric(name, adminUrls = this.gatewayAdminUrls) {
     const ca = await readFile(join(this.directory, "keys", "ca.crt"));
-    let sum = 0;
+    let sum;
     for (const url of adminUrls) {
       const [response] = await once(get(`${url}/metrics`, { ca }), "response");
       const line = (await text(response)).split("\n").find((line) => line.startsWith(`chunkpay_gateway_${name} `));
-      sum += Number(line?.split(" ")[1] ?? 0);
+      if (line) sum = (sum ?? 0) + Number(line.split(" ")[1]);
     }
     return sum;
   }

@@ -86,7 +86,8 @@ describe("playback reports", { skip: findSkipReason("chrome") }, () => {
         await viewer.waitUntil("it is outside the rollout", ({ statistics }) => statistics?.peersEnabled === false);
         const readMetric = createMetricReader(site, viewer, "control", platform);
         await viewer.waitForPosition(8);
-        const earlierSeconds = await readMetric("rebuffer_seconds");
+        // The series exists only after the first report.
+        const earlierSeconds = (await readMetric("rebuffer_seconds")) ?? 0;
         await waitUntil(
           "it stalls",
           async () => (await readMetric("rebuffer_seconds")) > earlierSeconds + MIN_STALL_SECONDS,

@@ -76,7 +76,7 @@ describe("a page with gatewayKey", { skip: findSkipReason("chrome") }, () => {
   }
 
   async function buyWithOutcome(browser, swarm, outcome) {
-    const previousCount = await countLogins(outcome);
+    const previousCount = (await countLogins(outcome)) ?? 0;
     await buyUntil(browser, swarm, async () => (await countLogins(outcome)) > previousCount);
   }
 
