@@ -18,6 +18,9 @@ const (
 	// shortBudget is in packets a second for each viewer.
 	shortBudget                   = 0.75
 	shortEventStart, shortRunTime = 10, 100
+	// bench ends all sessions at once, which the budget must not cover. A stall can make the test's seconds
+	// later than those of bench, so the budget ends this early.
+	shortBudgetEnd = shortRunTime - 15
 )
 
 // runShortScenario runs event under the packet budget, and requires that nothing is lost or pending.
@@ -28,7 +31,10 @@ func runShortScenario(t *testing.T, event workload.Event) *timeline {
 	audience.Catalog.TitleCount = titleCount * shortViewerCount / viewerCount
 	f.startBench(audience)
 	f.setPacketBudget(shortBudget*shortViewerCount, time.Second)
-	return f.finishBench()
+	f.waitForSecond(shortBudgetEnd)
+	f.setPacketBudget(unlimitedRate, time.Second)
+	// The event and the counts are both in the seconds of bench, so the offset of the test's clock has no effect.
+	return f.collectTimeline()
 }
 
 // countFrames returns the number of frames with causes from second from until second to.
