@@ -24,11 +24,14 @@ const (
 	// A recovery has succeeded once the link has carried recoveredFraction of the proven rate again.
 	// If a queue precedes that, only failedRecoveryFactor of the proven rate remains.
 	recoveredFraction, failedRecoveryFactor = 0.75, 0.8
-	// A queue that the growth has caused drains within maxOwnQueueTime and two round trips.
+	// A queue that the growth has caused drains within maxOwnQueueTime and two of its longest round trips.
 	// A shorter interruption of a queue than minClearTime does not end it.
 	maxOwnQueueTime, minClearTime = 700 * time.Millisecond, 280 * time.Millisecond
 	// Each queue that follows growth leaves provenRateDecay of the proven rate, so that too high a value does not last.
 	provenRateDecay = 0.97
+	// A queue below emptyDelay counts as empty. From there, the growth of the rate builds one no faster than
+	// ownSlopeMargin plus the growth in ownSlopeTime, as a fraction of the time that passes.
+	emptyDelay, ownSlopeMargin, ownSlopeTime = 5 * time.Millisecond, 0.05, 500 * time.Millisecond
 	// A cut drains a queue by at most maxDrainSlope of the time that passes.
 	maxDrainSlope = 0.6
 	// At a rate far below retryRate, every request would miss its deadline, so no chunk is
@@ -60,12 +63,16 @@ type rateController struct {
 	// clearTime is the time with samples within targetDelay since the last queue, which began at queuedSince.
 	clearTime   time.Duration
 	queuedSince time.Time
+	// peakRoundTrip is the longest round trip since then.
+	peakRoundTrip time.Duration
 	// resumedRate, unless 0, is the rate before a queue that has ended abruptly. It returns after minClearTime.
 	resumedRate float64
 
 	filter    delayFilter
 	sampledAt time.Time
-	episode   queueEpisode
+	// emptyAt is the time of the last sample within emptyDelay.
+	emptyAt time.Time
+	episode queueEpisode
 	// retryCount is the number of returns to retryRate since the rate was well above it.
 	retryCount int
 }
@@ -91,6 +98,8 @@ type delaySample struct {
 	// isSaturated is set if uploads were using the whole rate. Otherwise a short
 	// queue does not show that the link can carry it.
 	isSaturated bool
+	// hasOnePath is set if no second viewer's samples can show that a queue is not the uplink's.
+	hasOnePath bool
 }
 
 func (c *rateController) getRate() float64 { return cmp.Or(c.rate, initialRate) }
@@ -132,6 +141,9 @@ func (c *rateController) addSample(sample delaySample, limit float64, now time.T
 	// On a host that is always late, an echo waits for half of that time on average.
 	sample.queueDelay = max(sample.queueDelay-c.filter.findSteadyLateness(now)/2, 0)
 	delay := c.filter.addSample(sample.queueDelay, now)
+	if sample.queueDelay <= emptyDelay {
+		c.emptyAt = now
+	}
 	if c.episode.rateBefore > 0 {
 		c.followEpisode(delay, sample, now)
 	}
@@ -185,20 +197,29 @@ func (c *rateController) beginEpisode(delay time.Duration, sample delaySample, n
 		c.limitedAt = now
 	}
 	if c.clearTime >= minClearTime || c.queuedSince.IsZero() {
-		c.queuedSince = now
+		c.queuedSince, c.peakRoundTrip = now, sample.roundTrip
 		if sample.isSaturated && c.isRecovering {
 			c.provenRate = max(failedRecoveryFactor*c.provenRate, minRate)
 			c.growth.restart(firstGrowthTime, c.provenRate)
 		}
-		c.episode.followsGrowth = sample.isSaturated && !c.isRecovering
+		c.episode.followsGrowth = sample.isSaturated && !c.isRecovering && !c.hasBegunAbruptly(sample, now)
 	}
 	c.isRecovering, c.clearTime = true, 0
+}
+
+// hasBegunAbruptly reports whether the only path's queue has risen faster than the growth explains. A downloader that
+// gets too little loads the rest from the origin, and those queues repeat at any rate. Taken for the link's limit, they
+// would keep the growth slow, and so keep that downloader short.
+func (c *rateController) hasBegunAbruptly(sample delaySample, now time.Time) bool {
+	maxSlope := ownSlopeMargin + c.growth.getGrowth()*ownSlopeTime.Seconds()
+	return sample.hasOnePath && float64(sample.queueDelay-emptyDelay) > maxSlope*float64(now.Sub(c.emptyAt))
 }
 
 // followEpisode ends the episode at a sample within targetDelay. If the delay has fallen faster than the
 // cuts can drain a queue, its cause has ended, and the rate returns without a ramp.
 func (c *rateController) followEpisode(delay time.Duration, sample delaySample, now time.Time) {
 	episode, sentAt := &c.episode, now.Add(-sample.roundTrip)
+	c.peakRoundTrip = max(c.peakRoundTrip, sample.roundTrip)
 	if elapsed := sentAt.Sub(episode.leastDelayAt); elapsed > 0 {
 		slope := min(max(1-c.rate/episode.rateBefore, 1-maxCutFactor), maxDrainSlope)
 		episode.leastDelay -= time.Duration(slope * float64(elapsed))
@@ -212,7 +233,7 @@ func (c *rateController) followEpisode(delay time.Duration, sample delaySample, 
 	if hasEndedAbruptly {
 		c.resumedRate = max(c.resumedRate, episode.rateBefore)
 	}
-	isLong := now.Sub(c.queuedSince) > maxOwnQueueTime+2*sample.roundTrip
+	isLong := now.Sub(c.queuedSince) > maxOwnQueueTime+2*c.peakRoundTrip
 	if episode.followsGrowth {
 		earlierRate := c.provenRate
 		c.provenRate = max(provenRateDecay*min(earlierRate, episode.rateBefore), minRate)

@@ -30,3 +30,61 @@ func TestCutIsUndoneOnlyIfTheDelayFallsFasterThanAQueueDrains(t *testing.T) {
 		}
 	}
 }
+
+// controllerDriver gives a saturated controller one sample in each probeInterval.
+type controllerDriver struct {
+	rateController
+	now        time.Time
+	hasOnePath bool
+}
+
+// rampDelay moves the queueing delay from first to last in sampleCount equal steps.
+func (d *controllerDriver) rampDelay(first, last time.Duration, sampleCount int) {
+	for index := range sampleCount {
+		delay := first + (last-first)*time.Duration(index+1)/time.Duration(sampleCount)
+		d.now = d.now.Add(probeInterval)
+		d.addSample(delaySample{
+			queueDelay: delay, roundTrip: delay + 40*time.Millisecond, throughput: d.getRate(), isSaturated: true, hasOnePath: d.hasOnePath,
+		}, 100e6, d.now)
+	}
+}
+
+// newLimitedController returns a controller whose growth is slow, since it has met the link's limit.
+func newLimitedController(hasOnePath bool) *controllerDriver {
+	d := &controllerDriver{now: time.Unix(0, 0), hasOnePath: hasOnePath}
+	d.growth.restart(minGrowthTime, initialRate)
+	d.rampDelay(0, 0, 10)
+	return d
+}
+
+func TestSuddenQueueOnTheOnlyPathIsNotTheLinksLimit(t *testing.T) {
+	const delay = 25 * time.Millisecond
+	for name, testCase := range map[string]struct {
+		hasOnePath      bool
+		riseSampleCount int
+		followsGrowth   bool
+	}{
+		"sudden":               {true, 1, false},
+		"gradual":              {true, 20, true},
+		"sudden, on two paths": {false, 1, true},
+	} {
+		d := newLimitedController(testCase.hasOnePath)
+		d.rampDelay(0, delay, testCase.riseSampleCount)
+		d.rampDelay(delay, delay, filterLength)
+		if d.episode.rateBefore == 0 || d.episode.followsGrowth != testCase.followsGrowth {
+			t.Errorf("%s: the episode is %+v, expected a cut with followsGrowth = %t", name, d.episode, testCase.followsGrowth)
+		}
+	}
+}
+
+func TestDeepQueueMayTakeLongerToDrain(t *testing.T) {
+	// Each queue lasts for about 1 s. Only that of other traffic makes the growth fast again.
+	for delay, isResumed := range map[time.Duration]bool{20 * time.Millisecond: true, 250 * time.Millisecond: false} {
+		d := newLimitedController(false)
+		d.rampDelay(delay, delay, filterLength+2)
+		d.rampDelay(delay, targetDelay, 23)
+		if d.episode.rateBefore != 0 || (d.growth.position >= resumedGrowthTime) != isResumed {
+			t.Errorf("after a queue of %v, the growth is %+v, expected it to resume: %t", delay, d.growth, isResumed)
+		}
+	}
+}

@@ -152,7 +152,10 @@ func (u *Uplink) isYielding() bool {
 // recordDelayLocked adjusts the rate to one measurement of the queueing delay.
 func (u *Uplink) recordDelayLocked(queueDelay, roundTrip time.Duration, limit int64, now time.Time) {
 	isSaturated := u.busySeconds.add(0, busyTimeConstant, now) >= saturatedFraction
-	u.controller.addSample(delaySample{queueDelay, roundTrip, u.recentBits.add(0, busyTimeConstant, now), isSaturated}, float64(limit), now)
+	u.controller.addSample(delaySample{
+		queueDelay: queueDelay, roundTrip: roundTrip, throughput: u.recentBits.add(0, busyTimeConstant, now),
+		isSaturated: isSaturated, hasOnePath: len(u.estimator.samples) == 1,
+	}, float64(limit), now)
 }
 
 // recordLateness reports how late the timer of a piece has fired. The pacing tolerance grows by as much.

@@ -94,9 +94,18 @@ The rule cut the frames there by 7%, and the offload by 0.5 points over eight se
   `liars.json` at scale 0.0003 had an offload of 90.5% with and without its liars, and a peer share of 88.8 against 90.8%. Each is one run, with a generator that was short of CPU.
 - An unmeasured uplink counted as 5 Mbit/s, and so had 6 slots. Of 8 joiners at one idle uploader, 2 were declined, and in virtual time waited for 20 s. It now has 10 slots.
 
+## Two cycles of the rate controller
+
+Two tests of `test/uplink` failed now and then, and traces showed a cycle in each. Both fixes followed the runs of `sim` above. Neither was tried with browsers.
+
+| Cycle | Fix | Before | After |
+| --- | --- | --- | --- |
+| A lone downloader with 12 Mbit/s got 3.5 or 4.6 of its 5, and loaded the rest from the origin. Each of those queues passed for the uplink's limit, and kept the growth slow | On an only path, a queue that rises faster than the growth explains is still yielded to, but is no limit | 9 of 240 runs | 0 of 300 |
+| Two downloaders with false timestamps made the rate overshoot. The deep queue took so long to drain that it passed for the household's, so fast growth resumed and overshot again | The time in which an own queue drains counts its longest round trip, and not its last | Over 160 ms in 7 of 236 runs | At most 116 ms in 244 |
+
+I first blamed subflows for the second, and a rule against them behind a queue changed nothing.
+
 ## What remains
 
 - Seeding needs 5 minutes to reach its level, in which the offload is up to 7 points lower. A run of 900 s pays about 1.7 points for that, and a steady audience would not.
 - A seeder has at most half of a cache of 256 MiB, which is too short a range to fill 50 Mbit/s in most swarms.
-- With two downloaders that forge timestamps, the added delay exceeded 160 ms in 7 of 236 runs of `test/uplink`, with and without the new limits on subflows. Its cause was not found.
-- One downloader with 12 Mbit/s settles at 3.5 or 4.6 of its 5 Mbit/s in about 4% of the runs of `test/uplink`, before and after these changes. Its pair stays up, and the cause was not found.
