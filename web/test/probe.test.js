@@ -2,11 +2,11 @@
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
 import { findSkipReason, launchBrowser } from "./browser.js";
-import { CHUNK_BYTES } from "./cluster.js";
 import { FORMATS, Site } from "./site/site.js";
-import { parseSegmentNumber, publishTitle, TITLE_SECONDS } from "./site/titles.js";
+import { parseSegmentNumber, publishTitle } from "./site/titles.js";
 
 const SEGMENT_SECONDS = 2;
+const CACHED_SECONDS = 36;
 const FAULTS = { fails: () => ({ status: 503 }), hangs: () => new Promise(() => undefined) };
 
 describe("a probe of the origin", { skip: findSkipReason("chrome"), concurrency: true }, () => {
@@ -20,22 +20,7 @@ describe("a probe of the origin", { skip: findSkipReason("chrome"), concurrency:
       "master.m3u8": (text) => text.replace(/#EXT-X-STREAM-INF.*\nmedia_0.m3u8\n/, ""),
       "main.mpd": (text) => text.replace(/<Representation id="0"[^]*?<\/Representation>/, ""),
     };
-    // An uploader starts with few slots, so each player has a title and an uploader of its own.
-    const startUploader = async (title) => {
-      await publishTitle(site.cluster, title, { form: "ladder", edits });
-      const uploader = await site.createViewer({
-        title,
-        bufferSeconds: TITLE_SECONDS,
-        hlsConfig: { startLevel: 0, abrBandWidthUpFactor: 0 },
-        options: { settings: { upload: true } },
-      });
-      await uploader.open(browser);
-      await uploader.waitUntil(
-        "it has buffered the title",
-        ({ bufferedEnd, statistics }) => bufferedEnd > TITLE_SECONDS - 1 && statistics?.connected,
-      );
-    };
-    await Promise.all(Object.keys(FORMATS).map(startUploader));
+    await publishTitle(site.cluster, "ladder", { form: "ladder", edits });
   });
   after(async () => {
     await site?.stop();
@@ -50,29 +35,31 @@ describe("a probe of the origin", { skip: findSkipReason("chrome"), concurrency:
           shakaConfig: { abr: { defaultBandwidthEstimate: 2e6, useNetworkInformation: false } },
           vhsConfig: { bandwidth: 2e6, useNetworkInformationApi: false },
         };
-        const viewer = await site.createViewer({
-          title: player,
-          player,
-          isFunded: true,
-          bufferSeconds: 12,
-          ...config,
-        });
+        const viewer = await site.createViewer({ title: "ladder", player, bufferSeconds: 12, ...config });
         t.after(() => viewer.dispose());
-        viewer.cdn.bitsPerSecond = 3.5e6;
-        await (await viewer.open(browser)).waitForStatistic("peerBytes", 24 * CHUNK_BYTES);
+        viewer.cdn.bitsPerSecond = 2.8e6;
+        await viewer.open(browser);
+        await viewer.waitUntil("it has a session", ({ statistics }) => statistics);
+        await viewer.waitUntil("it has buffered", ({ bufferedEnd }) => bufferedEnd >= CACHED_SECONDS);
+        // The player starts again, and now gets its segments from the cache, as it would from fast peers.
+        viewer.run("loadNext", { url: viewer.config.url });
+        await viewer.waitUntil("it has started again", ({ currentTime }) => currentTime < 10);
         let probedNumber;
         viewer.cdn.intercept = ({ path }) => {
-          if (probedNumber || !path.includes("chunk-stream1")) return undefined;
+          const isCached =
+            path.includes("chunk-stream1") && parseSegmentNumber(path) * SEGMENT_SECONDS < CACHED_SECONDS;
+          if (probedNumber || !isCached) return undefined;
           probedNumber = parseSegmentNumber(path);
           return fault();
         };
         await viewer.waitUntil("it probes", () => probedNumber);
         await viewer.waitUntil(
           "it has buffered two later segments",
-          ({ bufferedEnd }) => bufferedEnd > Math.min((probedNumber + 2) * SEGMENT_SECONDS, TITLE_SECONDS) - 1,
+          ({ bufferedEnd }) => bufferedEnd > (probedNumber + 2) * SEGMENT_SECONDS - 1,
         );
         const requests = viewer.cdn.requests.filter(({ path }) => path.includes("chunk-stream1"));
-        assert.equal(requests.filter(({ path }) => parseSegmentNumber(path) === probedNumber).length, 1);
+        // The first request is that of the first playback.
+        assert.equal(requests.filter(({ path }) => parseSegmentNumber(path) === probedNumber).length, 2);
         assert.deepEqual([viewer.state.errors, viewer.state.fatalErrors], [[], []]);
       });
     }
