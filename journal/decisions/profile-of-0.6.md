@@ -15,7 +15,7 @@ The first two columns ran side by side on 16 cores each. The third ran later and
 | Packets for each viewer-second, both directions | | 0.235 | 0.203 |
 | Memory, MiB | 3,780 | 4,215 | 3,939 |
 
-The last run is valid, and its slowest honest request took 866 ms. **The goals of 0.85 and of 180 ms are missed.**
+The table's last run is valid, and its slowest honest request took 866 ms. **The goals of 0.85 and of 180 ms are missed.**
 Side by side with 0.5.0 at scale 0.05, `redemption-burst.json` cost 0.92 of it and `churn.json` 1.05, against a goal of 0.9. Other tenants disturbed the second pair.
 
 ## The profile beside the roofline
@@ -38,7 +38,7 @@ These are cores per million viewers. The samples cover 96% of the CPU time.
 | 4% of payments and pairs were missing | The one process that accepts a host's joiners compared them with its own viewers, so an ordinary finale counted as a surge. Small runs have one process for each host, and never showed it | It uses the host's audience |
 | 1% of the CPU time | Each gateway process decoded its configuration twice a second | Only a changed text is decoded |
 | The tracker's time, 9.8 s against 7.6 | Probably routes and localities | 8.8 s |
-| About 115 MiB in each broker | The trace of recent requests, which holds 70 MiB, and 16 MiB of closed chains' indexes | Offset by the changes below |
+| About 115 MiB in each broker | The trace of recent requests, which holds 70 MiB, and 16 MiB of closed chains' indexes | The trace keeps 16 MiB of chains in place of 64. That change followed the last run |
 | About 5 MiB in each of 21 processes | A larger program, whose shared pages count in every process | Unchanged |
 
 ## Each change's own gain
@@ -49,7 +49,7 @@ These are cores per million viewers. The samples cover 96% of the CPU time.
 | [A steadier reserve](unused-chains.md) | Up to 5.5% fewer chains | Yes |
 | Snapshots at half the state's size, from 4 MiB | The logs held 46 MiB of a broker's heap at the end, and may hold half of what they could before. The brokers' files took 6.7 s in place of 6.1. [An earlier measurement](broker-throughput.md) suggests 3% for a saturated ledger | Yes, for the memory |
 | Verifying a log segment as a stream; prefetching in the gateway's sweep | 32 MiB less garbage for each segment; the timers' time fell from 2.6 to 1.5 s, on different machines | Yes |
-| `GOGC` of 20 in brokers, in place of 30 | By calculation, 160 MiB less for 0.3% of the CPU time. **It came after the last run** | Yes |
+| `GOGC` of 20 in brokers, in place of 30 | By calculation, 160 MiB less for 0.3% of the CPU time. It came after the last run, and is in the runs of 60 s below | Yes |
 | Profile-guided optimization | 74.0 s against 74.2 | No: it only lengthens the build |
 | `GOGC` of 200 in a process that accepts | The gateways' collectors fell from 1.8 to 0.9 s of 72, for 170 MiB | No: memory is at its limit |
 | Six threads in each generator, in place of two | First commitments did not get faster, in a run that other tenants disturbed | No |
@@ -65,8 +65,23 @@ These are cores per million viewers. The samples cover 96% of the CPU time.
 | The load generator, as the remainder | 9 | |
 | In all | 168 | 210 |
 
-Every third round also carries the slow lane, and its joins wait for all of it. Answering the joins of such a round first, and a window of 25 ms, were not built. By estimate, each would save 10 to 15 ms at the p99, and the second would cost 5% of the CPU time,
-so 180 ms and 0.85 pull in opposite directions.
+Every third round also carries the slow lane, and its joins wait for all of it. So shorter windows were tried, in one finale of 60 s each, alone on the 32 cores:
+
+| | CPU, s | First commitment, p50 and p99 | Redemption, p99 | Memory, MiB |
+| --- | --- | --- | --- | --- |
+| **Windows of 40 ms** | 71.1 | 166, 211 | 193 | 3,416 |
+| The same, with a shorter lead for searches | 73.7 | 166, 215 | 195 | 3,593 |
+| That lead, and windows of 20 ms | 87.2 | 152, 193 | 188 | 3,629 |
+| That lead, and the divided window of large clusters: 20 ms, with the slow lane in five phases | 84.5 | 150, **180** | 164 | 3,429 |
+
+The last row reaches 180 ms, for 19% more CPU time. Its phases also spread the replies, so the generators lag less. A run is valid up to 250 ms and the key number is the CPU time, so small clusters
+do not divide the window. Clusters with 48 or more gateway processes do, and there the further rounds are a small share.
+
+## Churn
+
+A second, undisturbed pair of `churn.json` gave 1.05 again, with 2,154 MiB against 2,434. No single cause explains the 4 s by which it exceeds 0.5.0's 89 s. Opening the seals takes about 2.2 s, which the simpler upgrade
+repays. The tracker takes 0.8 s more, the growth of goroutine stacks in brokers 0.4, the gateway's reading of a frame's age 0.3, and the packed replies and short redemptions about 0.9. The stacks probably belong to the tracker's workers, which start anew for each packet.
+The reserve is at its limit of eight pairs in this workload, so it opens as many chains as before.
 
 ## What remains
 
