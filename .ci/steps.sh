@@ -97,7 +97,7 @@ test_clusters() {
 # With the two steps above, this is the README's test command under the race detector. The longest packages start first.
 test_packages() {
 	local packages
-	packages=$(go list ./test/cli ./test/monitoring ./test/history ./mobile ./internal/storage/archive ./test/minting ./internal/storage/references \
+	packages=$(go list ./peer ./test/cli ./test/monitoring ./test/history ./mobile ./internal/storage/archive ./test/minting ./internal/storage/references \
 		./internal/load/bench ./internal/ledger ./test/... ./... | grep -Ev '/test/(playback|process|fleet)$')
 	# shellcheck disable=SC2086 # The list is split into arguments.
 	run_go_test -race -p $((1 + $(nproc) / 7)) $packages
