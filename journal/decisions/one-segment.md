@@ -130,3 +130,17 @@ Chromium 156 on Linux sent a TCP keep-alive after each 45 s of silence, which th
 
 The shorter period saves 5% of a Chromium viewer's packets, and costs a viewer without keep-alives 6%. It also costs 10% more frames and 8% more redemptions, whereas a keep-alive reaches no process.
 The packets are equal if half of the audience sends keep-alives, and the CPU time is then lower with 55 s, which stays. **Size the hosts for 0.027 more packets for each such viewer-second.**
+
+## The scenarios with all changes together
+
+Commit 24c440f3 ran each scenario with seeds 1 to 3, all 21 runs at once on 32 cores. All passed, with no violation and no pending redemption.
+
+| Scenario | Budget | First-commitment p99, ms | Payments missed, worst run |
+| --- | --- | --- | --- |
+| `exits` | 0.39 | 205, 201, 205 | 0.2% |
+| `exits` | 0.6 | 197, 192, 188 | 0.2% |
+| `burst` | 0.6 | 203, 192, 192 | 0.5% |
+| `autoplay` | 0.6 | 190, 188, 186 | 0.5% |
+| `flash` | 0.6 | 254, 373, 256 | 1.3% |
+| `zone` | 0.6 | 532, 389, 377 | 0.3% |
+| `slow-broker` | 0.6 | 197, 192, 190 | 0.2% |
