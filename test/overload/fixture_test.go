@@ -180,18 +180,8 @@ func (f *fixture) waitForSecond(second int) {
 	}
 }
 
-// finishBench is collectTimeline for a test that compares the seconds of its own faults with those of bench.
+// finishBench waits for the end of the run, and requires that nothing is lost or pending.
 func (f *fixture) finishBench() *timeline {
-	f.t.Helper()
-	line := f.collectTimeline()
-	if offset := line.Run.StartedAt.Sub(f.startTime); offset.Abs() > time.Second {
-		f.t.Fatalf("second 0 of bench is %v after that of the test, expected at most 1s", offset)
-	}
-	return line
-}
-
-// collectTimeline waits for the end of the run, and requires that nothing is lost or pending.
-func (f *fixture) collectTimeline() *timeline {
 	f.t.Helper()
 	f.waitForSecond(f.secondCount)
 	// bench ends all sessions at once, which is no part of a scenario.
@@ -202,6 +192,9 @@ func (f *fixture) collectTimeline() *timeline {
 		f.t.Errorf("bench: %v\n%s", cmp.Or(err, exitErr), f.readLog("bench"))
 	}
 	testutil.RequireNoError(f.t, err)
+	if offset := result.Run.StartedAt.Sub(f.startTime); offset.Abs() > time.Second {
+		f.t.Fatalf("second 0 of bench is %v after that of the test, expected at most 1s", offset)
+	}
 	line := &timeline{t: f.t, Report: result, queueHistory: f.queueHistory}
 	line.checkSettlement()
 	f.writeOutput(".csv", line.formatCSV())

@@ -18,9 +18,6 @@ const (
 	// shortBudget is in packets a second for each viewer.
 	shortBudget                   = 0.75
 	shortEventStart, shortRunTime = 10, 100
-	// bench ends all sessions at once, which the budget must not cover. A stall can make the test's seconds
-	// later than those of bench, so the budget ends this early.
-	shortBudgetEnd = shortRunTime - 15
 )
 
 // runShortScenario runs event under the packet budget, and requires that nothing is lost or pending.
@@ -31,10 +28,7 @@ func runShortScenario(t *testing.T, event workload.Event) *timeline {
 	audience.Catalog.TitleCount = titleCount * shortViewerCount / viewerCount
 	f.startBench(audience)
 	f.setPacketBudget(shortBudget*shortViewerCount, time.Second)
-	f.waitForSecond(shortBudgetEnd)
-	f.setPacketBudget(unlimitedRate, time.Second)
-	// The event and the counts are both in the seconds of bench, so the offset of the test's clock has no effect.
-	return f.collectTimeline()
+	return f.finishBench()
 }
 
 // countFrames returns the number of frames with causes from second from until second to.
