@@ -24,3 +24,6 @@ The first guess for the last row was a stall of the disk, behind the build cache
 | Repeat a failed test | Rejected. It would have hidden the last two rows, which were faults of the product |
 | Run the browsers and the Go tests one after the other | Not tried. By the steps' durations it needs about 27 minutes, on fast machines too |
 | **Pace the browser tests by idle time** | With six files on 6 cores in place of 11, they took 817 s and 3,300 s of CPU time. One test failed, which raced playback against pairing |
+
+With all changes, CI took 934 s on an idle host. Six of the browser files, among them those that had failed, passed three times on 3 cores with three files at once.
+The test of probes had been fed by peers again, and failed once in CI: below the buffer floor, an ordinary load looks like a probe to the CDN. It is fed from the cache, which does not cover the whole-segment probe that only fast peers cause.

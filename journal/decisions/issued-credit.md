@@ -79,3 +79,5 @@ The effect of a reversal on the latency of payments was not measured. It sends a
 
 Of 133 variants of two sample files, those that only changed the saving kept their batch ID or were refused with the cause. The exception is decomposed Unicode, which makes an account's name another one,
 since a login subject is compared byte for byte.
+
+A last alternating series, of commit 24c440f3 on 8 cores of its own, took 31.7, 30.6 and 31.1 s for both month ends. Release 0.5.0 took 32.4, 29.6 and 29.9 s. The median is 4% higher, and within that release's range.
