@@ -83,6 +83,50 @@ A second, undisturbed pair of `churn.json` gave 1.05 again, with 2,154 MiB again
 repays. The tracker takes 0.8 s more, the growth of goroutine stacks in brokers 0.4, the gateway's reading of a frame's age 0.3, and the packed replies and short redemptions about 0.9. The stacks probably belong to the tracker's workers, which start anew for each packet.
 The reserve is at its limit of eight pairs in this workload, so it opens as many chains as before.
 
+## The final comparison
+
+Commits a9407ab8 (0.5.0) and c631d40a (0.6.0) ran alternately, alone on a virtual EPYC with 32 cores and without a profiler. The command was
+`chunkpay bench finale.json --scale 0.1 --viewer-rtt 40ms --connect-delay 700ms --unreachable-pairs 0.2`. The columns are all six runs in their order, and none had a violation.
+
+| | 0.5.0 | 0.6.0 | 0.5.0 | 0.6.0 | 0.5.0 | 0.6.0 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Valid | No | Yes | No | Yes | No | Yes |
+| Cores per million viewers | 6.32 | 6.17 | 5.62 | 5.98 | 5.50 | 5.67 |
+| CPU time of the service; of its gateways, s | 236; 156 | 230; 151 | 210; 140 | 223; 146 | 205; 138 | 212; 138 |
+| First commitment: p50, p99 and maximum, ms | 233, 291, 410 | 168, 211, 474 | 229, 279, 370 | 168, 209, 747 | 229, 270, 397 | 166, 207, 768 |
+| Open and redemption, p99, ms | 246, 190 | 193, 195 | 242, 188 | 193, 195 | 242, 186 | 190, 193 |
+| Slowest honest request, ms | 810 | 843 | 786 | 856 | 877 | 767 |
+| Slowest open of any viewer, s | 20.6 | 34.4 | 22.5 | 28.3 | 25.0 | 29.3 |
+| Balance and replacement, p99, ms | 180, 2,294 | 195, 2,392 | 176, 2,294 | 193, 2,392 | 176, 2,294 | 190, 2,392 |
+| Payments and pairs carried, % | 99.71, 99.46 | 99.70, 99.44 | 99.71, 99.46 | 99.70, 99.45 | 99.71, 99.46 | 99.70, 99.45 |
+| Chains, in millions | 3.71 | 3.31 | 3.76 | 3.31 | 3.76 | 3.31 |
+| Inbound packets for each viewer-second | 0.133 | 0.118 | 0.135 | 0.118 | 0.135 | 0.118 |
+| The same in both directions | | 0.207 | | 0.207 | | 0.206 |
+| Memory of the service; of its gateways, MiB | 4,201; 2,203 | 3,953; 2,396 | 4,109; 2,206 | 4,112; 2,404 | 4,100; 2,217 | 3,973; 2,406 |
+| Generator lag, p99, ms | 9.3 | 8.8 | 7.6 | 8.6 | 7.2 | 7.8 |
+| Time that the virtual CPUs waited for the host, s | 344 | 57 | 4 | 6 | 11 | 2 |
+
+The ratios of the pairs are 0.98, 1.06 and 1.03, and that of the medians is 1.06. The only pair that favours 0.6.0 is the one that other tenants disturbed, so **these runs do not confirm the gain in CPU time
+that the single profiled runs above suggest.** The goals of 0.85, of 180 ms and of 0.20 packets are missed. The comparison with the first working version, d3e0c4a, has not been run.
+
+## The earlier comparison of 0.5.0 with 0.4.0
+
+`chunkpay bench finale.json --scale 0.1` and `chunkpay bench ledger` at commits e299699a and a4d8425, on 32 cores, in three runs of each, alternately.
+
+| | 0.5.0 | 0.4.0 |
+| --- | --- | --- |
+| Cores per million viewers | 5.99, 6.57, 5.78 | 5.72, 5.30, 5.47 |
+| Packets per viewer-second | 0.135, 0.135, 0.135 | 0.127, 0.129, 0.128 |
+| p99 of first commitment, ms | **274, 295, 270** | 225, 215, 217 |
+| p99 of open, ms | 244, 248, 244 | 197, 195, 195 |
+| p99 of redemption, ms | 195, 229, 186 | 188, 184, 184 |
+| Slowest honest open or redemption, ms | 887, **1,091**, 675 | 721, 376, 566 |
+| Memory of the service, MiB | 3,923, 3,889, 3,881 | 3,785, 3,763, 3,728 |
+| Ledger alone, million operations a second | 2.11, 1.63, 1.64 | 2.74, 2.01, 1.77 |
+
+No run of 0.5.0 is within 250 ms, so none is a valid key number. That fits the round trip which a login takes since its token is in no header. The cause of the slowest requests was not traced.
+The ledger was slower in each pair, by 7 to 23%, but the runs of 0.4.0 differ by more than that, so these figures neither show nor exclude a cost. Its cause was not traced either.
+
 ## What remains
 
 The profile is flat. Handshakes are at what `crypto/tls` allows, and the sends follow the number of frames, which is still 2.2 times the periodic ones. Nearly half are offers, answers and replacements.
