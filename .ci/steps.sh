@@ -123,5 +123,10 @@ test_web() {
 }
 
 test_overload() {
-	scripts/test-overload.sh -run TestShort
+	scripts/test-overload.sh -run TestShortCongestion
+}
+
+# A step of their own, so that their viewers take no CPU time from the recovery of the step above.
+test_burst_scenarios() {
+	scripts/test-overload.sh -run TestShortScenario
 }
