@@ -27,3 +27,6 @@ The first guess for the last row was a stall of the disk, behind the build cache
 
 With all changes, CI took 934 s on an idle host. Six of the browser files, among them those that had failed, passed three times on 3 cores with three files at once.
 The test of probes had been fed by peers again, and failed once in CI: below the buffer floor, an ordinary load looks like a probe to the CDN. It is fed from the cache, which does not cover the whole-segment probe that only fast peers cause.
+
+A run beside eight busy loops took 1,080 s, and failed one test: `TestShortCongestionBehindALongQueue` had 2,158 queued packets, against a limit of 2,000. The short burst scenarios then got a step of their own.
+Four further runs of that test had 0, 0, 98 and 741, so the recovery itself is near the limit, and the cause is not established. The test's budget is 1.5 times the steady demand, which the shorter frames have lowered by about a quarter.
